@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "mount/page_cache/leased_file.h"
 
@@ -25,9 +26,9 @@ FileResult<> translate_error(FileResult<> result) {
 }  // namespace
 
 void LeasedFile::prepare_write_call(const Caller& caller) {
-  // After an error, the call's WRITE waits again, and fails.
-  std::ignore = serve_request(caller, [&](Call& call) {
+  const FileResult<> result = serve_request(caller, [&](Call& call) {
     record_new_call(call);
+    std::erase_if(failed_preparations_, [&](const auto& entry) { return entry.first == caller.thread_id; });
     if (!has_writer()) return;
     const LeaseUse use{*this, LeaseMode::exclusive};
     // An abandoned invalidation could remove a page between the call's copy and its request. A fill would
@@ -36,6 +37,9 @@ void LeasedFile::prepare_write_call(const Caller& caller) {
       call.wait_for_change();
     write_call_ = {.kernel_size = kernel_size_};
   });
+  if (result) return;
+  const std::scoped_lock lock{mutex_};
+  failed_preparations_.emplace_back(caller.thread_id, result.error());
 }
 
 FileResult<> LeasedFile::write_bytes(const Caller& caller, WriteRequest request) {
@@ -46,6 +50,10 @@ FileResult<> LeasedFile::write_bytes(const Caller& caller, WriteRequest request)
     std::ignore = get_handle(request.handle);
     const CountScope locked_request{*this, locked_request_count_};
     last_writer_thread_id_ = caller.thread_id;
+    // The kernel has ignored that error, and a restoration may have zeroed the bytes that it then copied.
+    for (const auto& [thread_id, error] : std::exchange(failed_preparations_, {})) {
+      if (thread_id == caller.thread_id) throw_error(error.error_number, error.message);
+    }
     check_result(contents_->check_handle(request.handle));
     check_result(call.run_unlocked([&] { return contents_->wait_for_buffer_space(caller.wait); }));
     // The recall has timed out on the inode lock, and may wait for a page that this request has locked.
@@ -97,7 +105,7 @@ void LeasedFile::apply_write(Call& call, WriteRequest& request) {
         call, end, request.is_direct ? RunningCall::Kind::direct_extension : RunningCall::Kind::extension);
     has_sentinel_ = false;
   }
-  // prepare_write_call has failed, so the outcome of the restoration is unknown.
+  // Only a call that has outlasted a recall runs beside a restoration, whose outcome is then unknown.
   if (restoring_thread_id_) set_sentinel(/*ignores_limit=*/true);
 }
 

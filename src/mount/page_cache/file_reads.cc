@@ -73,7 +73,8 @@ ByteSlices LeasedFile::fill_pages(Call& call, HandleId handle, std::uint64_t off
     ++refill_count_;
     condition_.notify_all();
   }
-  if (handle == own_handle) throw_error(EIO, "the mount's own read only tests an eviction");
+  // The mount's own read only tests an eviction, so its failure needs no message.
+  if (handle == own_handle) throw_error(EIO, {});
   std::ignore = get_handle(handle);
   fills_.push_back(&fill);
   const absl::Cleanup remove_fill{[&] { std::erase(fills_, &fill); }};

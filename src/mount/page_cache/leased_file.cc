@@ -183,7 +183,6 @@ void LeasedFile::release_unused_resources() {
 FileResult<> LeasedFile::flush_handle(const Caller& caller, HandleId handle, bool is_sync) {
   if (handle == own_handle) return {};
   return serve_request(caller, [&](Call& call) {
-    record_new_call(call);
     if (!get_handle(handle).is_writable && !is_sync) return;
     std::optional<CountScope> locked_request;
     if (is_sync) locked_request.emplace(*this, locked_request_count_);

@@ -327,6 +327,7 @@ class LeasedFile final : public CachedFile,
   bool has_mapped_stores_ = false;
   bool has_eviction_timed_out_ = false;
   WriteCall write_call_;
+  std::vector<std::pair<pid_t, FileError>> failed_preparations_;  ///< Since the last write request.
 
   // `i_size`.
   std::uint64_t kernel_size_;

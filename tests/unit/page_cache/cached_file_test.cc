@@ -336,6 +336,18 @@ TEST_F(CachedFileTest, AppendKeepsItsPositionIfAProbeEndsDuringTheRestoration) {
   EXPECT_TRUE(get_bytes() == "aabbcc");
 }
 
+TEST_F(CachedFileTest, WriteFailsWithTheErrorOfItsPreparation) {
+  const HandleId handle = open_file("aa", O_RDWR);
+  change_elsewhere("aabb");
+  Caller late_caller = make_caller();
+  late_caller.wait.deadline = TimePoint{};
+  file_->prepare_write_call(late_caller);
+  EXPECT_EQ(file_->write_bytes(make_caller(), {handle, 0, std::string_view{"w"}}).error().error_number,
+            ETIMEDOUT);
+  ASSERT_TRUE(run_write_call(handle, 1, "x"));
+  EXPECT_EQ(get_bytes(), "axbb");
+}
+
 TEST_F(CachedFileTest, WriteThatOutlastsTheRecallFailsIfItMayBeAnAppend) {
   const HandleId handle = open_file("aa", O_RDWR);
   host_.lock_inode();
