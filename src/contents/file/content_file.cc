@@ -39,8 +39,7 @@ void ContentFile::abandon() {
   handles_.clear();
   page_cache_ = nullptr;
   is_awaiting_first_handle_ = shared_requests_.is_pending = exclusive_requests_.is_pending = false;
-  release_lease();
-  mode_ = LeaseMode::none;
+  drop_lease();
   update_use();
 }
 
@@ -72,7 +71,7 @@ void ContentFile::fail_writable_handles(const FileError& error) {
 }
 
 FileState ContentFile::get_state() const {
-  return {mode_, size_, allocated_bytes_, mtime_ns_, publisher_.has_changes()};
+  return {mode_, size_, allocated_bytes_, mtime_ns_, publisher_.has_changes(), summary_.version};
 }
 
 // --- Reads

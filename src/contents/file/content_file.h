@@ -109,6 +109,7 @@ class ContentFile final : private MapSource, private PublicationObserver {
   Task<> run_transitions();
   Task<> end_lease();
   Task<> revoke_pages();
+  void drop_lease();
   Task<> grant_shared_lease();
   Task<> acquire_lock();
   Task<> grant_exclusive_lease(std::uint64_t generation);
@@ -136,6 +137,7 @@ class ContentFile final : private MapSource, private PublicationObserver {
   LeaseRequests shared_requests_;
   LeaseRequests exclusive_requests_;
   std::optional<RecallCause> recall_cause_;
+  std::shared_ptr<Future<>> revocation_;  ///< The one in progress.
   TimePoint grant_time_;
   bool has_completed_read_ = false;  ///< Since the grant.
   std::size_t active_read_count_ = 0;
@@ -162,7 +164,6 @@ class ContentFile final : private MapSource, private PublicationObserver {
   std::uint64_t allocated_bytes_ = 0;  ///< An upper bound, until a refresh.
   std::int64_t mtime_ns_ = 0;
 
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
   WaitQueue changed_;
   PublishedView view_{context_, inode_, *this};
   Publisher publisher_{context_, inode_, view_, *this};

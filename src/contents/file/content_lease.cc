@@ -270,19 +270,23 @@ Task<> ContentFile::end_lease() {
 Task<> ContentFile::revoke_pages() {
   context_.record("file.lease_recalled");
   const Future<> revocation{context_.scheduler};
-  // The lease ends within the callback, because the cache relies on that.
-  Action on_revoked = [this, revocation, is_alive = std::weak_ptr{lifetime_}] {
-    if (is_alive.expired()) return;
-    release_lease();
-    mode_ = LeaseMode::none;
-    revocation.set();
-  };
+  revocation_ = std::make_shared<Future<>>(revocation);
   if (page_cache_ == nullptr) {
-    on_revoked();
+    drop_lease();
   } else {
-    page_cache_->revoke_pages(recall_cause_.value_or(RecallCause::newer_version), std::move(on_revoked));
+    // The lease ends within the callback, because the cache relies on that.
+    page_cache_->revoke_pages(recall_cause_.value_or(RecallCause::newer_version),
+                              [this, current = std::weak_ptr{revocation_}] {
+                                if (!current.expired()) drop_lease();
+                              });
   }
   co_await revocation;
+}
+
+void ContentFile::drop_lease() {
+  release_lease();
+  mode_ = LeaseMode::none;
+  if (revocation_) std::exchange(revocation_, nullptr)->set();
 }
 
 Task<> ContentFile::grant_shared_lease() {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration min_backoff = 5ms;
 constexpr Duration max_backoff = 1s;
 constexpr Duration warning_interval = 10s;
+/// Within it, the session's resends have one sequence, so the servers return the first result of any copy.
+constexpr std::chrono::milliseconds step_timeout = 10min;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ std::unexpected<FileError> convert_error(const Error& error) {
 
 Task<Result<std::uint64_t>> FileContext::change_contents(InodeId inode, ContentStep step,
                                                          CallOptions call_options) {
-  call_options.timeout = call_timeout;
+  call_options.timeout = step_timeout;
   return repeat_call<std::uint64_t>(
       [this, inode, step = std::move(step), call_options = std::move(call_options)](auto callback) {
         calls.change_contents(inode, step, call_options, std::move(callback));

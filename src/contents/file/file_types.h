@@ -92,6 +92,7 @@ struct FileState {
   std::uint64_t allocated_bytes = 0;  ///< It excludes holes.
   std::int64_t mtime_ns = 0;
   bool has_unpublished_changes = false;
+  std::uint64_t published_version = 0;  ///< See ContentSummary::version.
 };
 
 enum class SeekTarget : std::uint8_t { data, hole };
