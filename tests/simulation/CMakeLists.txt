@@ -9,3 +9,4 @@ target_link_libraries(fieldlock-simulate PRIVATE fieldlock_simulation external::
 
 add_single_threaded_test_suite(simulation_test fieldlock_simulation)
 add_subdirectory(maintenance)
+add_subdirectory(contents)

@@ -114,6 +114,7 @@ void ClientProcess::receive(ServerId server, ConnectionId connection, std::optio
 void ClientProcess::flush() {
   get_scheduler().run_ready();
   core_->flush();
+  if (step_observer_) step_observer_();
   if (is_closed_) crash();
 }
 

@@ -33,6 +33,9 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
     call_observer_ = std::move(observer);
   }
 
+  /// `observer` runs at the end of each step of the loop.
+  void set_step_observer(std::function<void()> observer) { step_observer_ = std::move(observer); }
+
   /// Opens a new session.
   void start();
   /// Ends the session without a message. Its unfinished calls are recorded as `unknown` or `retry`.
@@ -48,6 +51,9 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
 
   /// Its calls must run in the loop, and are not recorded.
   [[nodiscard]] client::FileLockClient& get_file_locks() { return core_->get_file_locks(); }
+  /// Likewise.
+  [[nodiscard]] SessionCore& get_core() { return *core_; }
+  using Process::get_scheduler;
   [[nodiscard]] TimePoint get_local_time() { return get_scheduler().get_time(); }
   [[nodiscard]] std::uint64_t get_session() const { return session_; }
   [[nodiscard]] std::uint64_t get_last_sequence() const { return core_->get_last_sequence(); }
@@ -79,6 +85,7 @@ class ClientProcess final : public Process, public ClientEndpoint, private Clien
   SessionCoreOptions options_;
   std::optional<Credentials> single_user_;
   std::function<void(const Call& call)> call_observer_;
+  std::function<void()> step_observer_;
   std::uint64_t session_ = 0;
   bool is_closed_ = false;
   std::map<ServerId, ConnectionId> connections_;

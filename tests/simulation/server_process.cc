@@ -45,6 +45,8 @@ void ServerProcess::start() {
   for (std::size_t index = 0; index < options.loops.get_loop_count(); ++index) {
     hosts.push_back({index == 0 ? scheduler : add_loop(), *this,
                      [this, index](Action action) { deliver(std::move(action), index); }});
+    if (bucket_ != nullptr)
+      hosts.back().object_store = &object_stores_.emplace_back(hosts.back().scheduler, *bucket_);
   }
   node_.emplace(
       options, hosts,
@@ -68,12 +70,19 @@ void ServerProcess::crash(bool is_power_loss) {
   is_crash_requested_ = is_output_dropped_ = true;
   max_request_epoch_ = get_max_request_epoch();
   node_.reset();
+  object_stores_.clear();
   membership_store_.reset();
   store_.reset();
   journal_.reset();
   journal_monitor_.reset();
   stop_loop();
   if (!is_second_process_) network_.drop_server_connections(get_id(), is_power_loss);
+}
+
+void ServerProcess::set_content_store(MemoryBucket& bucket) {
+  bucket_ = &bucket;
+  if (!options_.store_location)
+    options_.store_location = StoreLocation{.endpoints = {"store:9000"}, .bucket = "contents"};
 }
 
 void ServerProcess::request_crash(bool is_output_sent) {

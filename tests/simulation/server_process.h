@@ -4,6 +4,7 @@
 #include "simulation/network.h"
 #include "simulation/process.h"
 #include "simulation/stale_journal.h"
+#include "support/memory_object_store.h"
 #include "support/simulated_journal.h"
 #include "support/simulated_membership.h"
 #include "support/simulated_store.h"
@@ -61,6 +62,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void set_loop_options(const LoopOptions& loops) { options_.loops = loops; }
   /// Likewise.
   void set_lease_duration(Duration duration) { options_.cluster_map.lease_duration = duration; }
+  /// Likewise. It makes `bucket` the content store, which acts as an S3 service.
+  void set_content_store(MemoryBucket& bucket);
   void request_membership_change(MembershipChange change);
 
   void set_probe_observer(ProbeObserver observer) { probe_observer_ = std::move(observer); }
@@ -134,6 +137,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::optional<SimulatedJournal> journal_;
   std::optional<SimulatedStore> store_;
   std::optional<SimulatedMembershipStore> membership_store_;
+  MemoryBucket* bucket_ = nullptr;
+  std::deque<MemoryObjectStore> object_stores_;  ///< By LoopId.
   std::optional<Node> node_;
 };
 

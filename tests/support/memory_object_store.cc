@@ -29,12 +29,12 @@ StoreResult<StoreReply> make_error(StoreErrorKind kind, std::string_view message
 RequestSignature MemoryObjectStore::sign_get(std::string_view name, std::uint64_t offset,
                                              std::uint64_t length) {
   if (!has_key_) return {};
-  return encode(SignedText{describe_get(name, offset, length), scheduler_.get_wall_time_ns()});
+  return encode(SignedText{describe_get(name, offset, length), get_time_ns()});
 }
 
 RequestSignature MemoryObjectStore::sign_put(std::string_view name, std::uint64_t size) {
   if (!has_key_) return {};
-  return encode(SignedText{describe_put(name, size), scheduler_.get_wall_time_ns()});
+  return encode(SignedText{describe_put(name, size), get_time_ns()});
 }
 
 void MemoryObjectStore::start_request(StoreRequest request, ReplyHandler on_reply) {
@@ -83,7 +83,7 @@ bool MemoryObjectStore::is_permitted(const StoreRequest& request) const {
     if (signature.empty()) return has_key_;
     const std::optional<SignedText> text = decode<SignedText>(signature);
     return text && text->request == expected_request &&
-           Duration{scheduler_.get_wall_time_ns() - text->wall_time_ns} <= signature_lifetime;
+           Duration{get_time_ns() - text->wall_time_ns} <= signature_lifetime;
   };
   return std::visit(Overloaded{[&](const PutRequest& put) {
                                  return (put.mode == PutMode::create_unique || put.signature.empty()) &&

@@ -35,6 +35,8 @@ struct MemoryBucket {
   std::uint64_t put_count = 0;
   std::uint64_t get_count = 0;
   std::uint64_t delete_count = 0;
+  /// If set, signatures use this clock instead of each scheduler's wall clock.
+  std::function<std::int64_t()> get_time_ns;
   /// Runs before a request applies.
   std::function<void(const StoreRequest&)> on_request;
 };
@@ -55,6 +57,9 @@ class MemoryObjectStore final : public ObjectStore {
   void start_request(StoreRequest request, ReplyHandler on_reply) override;
   Task<> serve_request(StoreRequest request, ReplyFuture reply);
   Task<> deliver_reply(ReplyFuture reply, ReplyHandler on_reply);
+  [[nodiscard]] std::int64_t get_time_ns() const {
+    return bucket_.get_time_ns ? bucket_.get_time_ns() : scheduler_.get_wall_time_ns();
+  }
   [[nodiscard]] bool is_permitted(const StoreRequest& request) const;
   [[nodiscard]] StoreResult<StoreReply> apply_request(const StoreRequest& request);
   [[nodiscard]] bool draw_fault(double probability);
