@@ -18,9 +18,6 @@ namespace {
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
 thread_local WriteOrder::Ticket received_ticket;
 
-/// libfuse numbers its own retrievals from 1.
-constexpr std::uint64_t first_barrier_number = std::uint64_t{1} << 62U;
-
 std::uint64_t get_node_id(InodeId inode) { return std::to_underlying(inode); }
 
 }  // namespace
@@ -131,6 +128,9 @@ ssize_t FuseKernel::read_request(int device, void* buffer, std::size_t max_bytes
     const std::scoped_lock lock{mutex_};
     pending_barriers_.erase(header.unique);
     barrier_condition_.notify_all();
+    // libfuse would never free the answer to a retrieval that it has not sent.
+    errno = EAGAIN;
+    return -1;
   }
   return byte_count;
 }
@@ -181,7 +181,7 @@ void FuseKernel::invalidate_pages(InodeId inode, Range pages) {
 void FuseKernel::wait_for_writebacks(InodeId inode) {
   constexpr Duration poll_interval = 100ms;
   std::unique_lock lock{mutex_};
-  const std::uint64_t number = first_barrier_number + ++barrier_count_;
+  const std::uint64_t number = ++barrier_count_;
   pending_barriers_.insert(number);
   lock.unlock();
   const bool is_queued = send_notification(

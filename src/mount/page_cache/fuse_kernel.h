@@ -37,7 +37,8 @@ class FuseKernel final : public Kernel {
   /// Calls stop_tasks.
   ~FuseKernel() override;
 
-  /// Replaces every read(2) of `device`, which is a nonblocking /dev/fuse.
+  /// Replaces every read(2) of `device`, which is a nonblocking /dev/fuse. It may fail with EAGAIN while
+  /// further requests are pending.
   [[nodiscard]] ssize_t read_request(int device, void* buffer, std::size_t max_bytes);
   /// Returns the ticket of the WRITE that this thread has just read. Its handler must take it first of all.
   [[nodiscard]] static WriteOrder::Ticket take_write_ticket();

@@ -83,9 +83,10 @@ FileResult<std::optional<FileState>> LeasedFile::get_attributes(const Caller& ca
 FileResult<> LeasedFile::refresh_contents(const Caller& caller, HandleId handle) {
   return serve_request(caller, [&](Call& call) {
     record_new_call(call);
-    std::ignore = get_handle(handle);
-    // The next access takes the exclusive lease.
-    if (has_writer() && lease_mode_ != LeaseMode::exclusive && kernel_size_ >= distant_sentinel) return;
+    // While the handle is open, the next access takes the exclusive lease.
+    if (get_handle(handle).is_writable && lease_mode_ != LeaseMode::exclusive &&
+        kernel_size_ >= distant_sentinel)
+      return;
     std::ignore = refresh_inode(call, std::nullopt, /*needs_exact_size=*/false);
   });
 }

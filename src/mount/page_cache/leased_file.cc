@@ -125,7 +125,7 @@ FileResult<HandleId> LeasedFile::open_handle(const Caller& caller, const Credent
     const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
     PendingHandle handle{*this, credentials, is_writable};
     // A new exclusive lease is current by itself.
-    if (lease_mode_ == LeaseMode::exclusive || (!is_writable && !has_writer()))
+    if (lease_mode_ == LeaseMode::exclusive || !is_writable)
       check_result(call.run_unlocked([&] { return contents_->refresh(published, caller.wait); }));
     const LeaseMode mode = is_writable ? LeaseMode::exclusive : get_page_mode();
     const LeaseUse use{*this, mode};

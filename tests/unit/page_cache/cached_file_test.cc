@@ -236,6 +236,17 @@ TEST_F(CachedFileTest, SlowFillDoesNotReturnTheBytesOfAnEndedLease) {
   EXPECT_EQ(page.get(), pad_page("new"));
 }
 
+// Once that writer has closed the file, the reader would otherwise use an older version.
+TEST_F(CachedFileTest, ReaderRefreshesBesideAWriterWithoutTheLease) {
+  std::ignore = open_file("aa", O_RDWR);
+  change_elsewhere("aabb");
+  const HandleId reader = file_->open_handle(make_caller(), {}, O_RDONLY, std::nullopt).value();
+  EXPECT_THAT(list_events({"refresh"}), ElementsAre("refresh"));
+  change_elsewhere("aabbcc");
+  ASSERT_TRUE(file_->refresh_contents(make_caller(), reader));
+  EXPECT_THAT(list_events({"refresh"}), ElementsAre("refresh"));
+}
+
 TEST_F(CachedFileTest, RefusedLeaseFailsTheOpen) {
   std::ignore = open_file("abc", O_RDONLY);
   set_state(&HostState::grants_leases, false);

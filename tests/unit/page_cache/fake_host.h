@@ -218,6 +218,7 @@ class FakeHost final : public Kernel {
     }
     FileResult<FileState> refresh(const std::optional<SizeGroup>& /*known*/,
                                   const WaitOptions& /*wait*/) override {
+      host_.add_event("refresh");
       return get_state();
     }
     FileResult<ByteSlices> read(std::uint64_t offset, std::size_t length,
