@@ -56,7 +56,6 @@ inline handle_batch(batch) {
 inline start_attempt() { attempt = sent; attempt_ticks = LEASE_TICKS }
 
 inline start_batch(count) {
-  WHEN(confirmed_count == 0, own_id = 0);
   last_sequence++;
   current.lease_id = own_id; current.sequence = last_sequence; current.requested_count = count;
   confirmed_count = MIN(confirmed_count, count);
@@ -93,7 +92,8 @@ active proctype system() {
        delayed.lease_id = current.lease_id; delayed.sequence = current.sequence; delayed.requested_count = current.requested_count }
   :: d_step { attempt == answered -> attempt = idle; own_id = answered_id; own_ticks = CONFIRMED_TICKS;
        WHEN(current.requested_count != RENEWAL, confirmed_count = current.requested_count) }
-  :: d_step { attempt == lost -> attempt = idle; confirmed_count = 0 }
+  :: d_step { attempt == lost -> attempt = idle; confirmed_count = 0; own_id = 0 }
+  :: d_step { attempt == idle && confirmed_count == 0 -> own_id = 0 }
 
   :: d_step { attempt == sent && MAY_EXECUTE -> handle_batch(current);
        answered_id = latest.id; attempt = (HAS_LEASE(current) -> executed : lost) }
@@ -103,6 +103,7 @@ active proctype system() {
   :: d_step { attempt == sent && has_failed_over && current.requested_count == RENEWAL -> attempt = answered }
 #endif
   :: d_step { copy_row(committed, latest) }
+  /* A conflict can end an overdue lease at any time. Until then it can be renewed. */
   :: d_step { remaining_ticks == 0 -> end_lease() }
   :: d_step { !has_failed_over -> has_failed_over = true; copy_row(latest, committed); remaining_ticks = FAILOVER_TICKS;
        WHEN(attempt == executed, attempt = sent) }

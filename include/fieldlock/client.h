@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "fieldlock/file_lock_types.h"
 #include "fieldlock/limits.h"
 #include "fieldlock/monitoring.h"
 #include "fieldlock/requests.h"
@@ -42,6 +43,8 @@ using Callback = std::move_only_function<void(Result<Value>)>;
 struct CallOptions {
   Credentials credentials;
   std::chrono::milliseconds timeout{30'000};
+  /// A mutation fails with Status::no_locks if one of these has lost a file lock. See FileLocks.
+  std::vector<LockFence> lock_fences{};
 };
 
 struct ClusterOptions {

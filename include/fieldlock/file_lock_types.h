@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -32,7 +33,8 @@ struct FileLock {
   /// Chosen by the caller. Locks conflict unless they have the same session and owner.
   std::uint64_t owner = 0;
   std::uint32_t pid = 0;  ///< For reports. 0: the session's process.
-  /// The caller checked permission when it opened the file, which may have been removed since.
+  /// The caller checked permission when it opened the file, which may have been removed since. Such a lock
+  /// fences only the calls that carry its LockFence. Any other lock fences all mutations of its session.
   bool is_open = false;
 };
 
@@ -41,6 +43,17 @@ struct FileLockFence {
   std::uint64_t lease = 0;  ///< Unique on the file's shard.
   FileLockKind kind = FileLockKind::range;
   std::uint64_t owner = 0;
+};
+
+/// The distinct fences of one mutation.
+inline constexpr std::size_t max_lock_fence_count = 1024;
+
+/// Identifies the lock lease under which a session holds its file locks on one shard. The servers refuse a
+/// mutation that carries it once that lease has lost a lock. An unlock leaves the fence valid.
+struct LockFence {
+  std::uint32_t shard = 0;
+  std::uint64_t lease = 0;
+  auto operator<=>(const LockFence&) const = default;
 };
 
 /// One range that is held or awaited.

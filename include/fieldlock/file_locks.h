@@ -49,6 +49,11 @@ class FileLocks {
   void confirm_locks_async(const FileLock& lock, const CallOptions& options,
                            Callback<std::chrono::nanoseconds> callback) const;
 
+  /// Returns the fence of the locks of the inode, kind and owner of `lock`, for CallOptions::lock_fences of
+  /// any session. It sends no message. Fails as confirm_locks does.
+  [[nodiscard]] Result<LockFence> get_lock_fence(const FileLock& lock) const;
+  void get_lock_fence_async(const FileLock& lock, Callback<LockFence> callback) const;
+
   /// For mounts: confirms the locks likewise, and yields the value of SetSize::file_lock_fence.
   void get_fence_async(const FileLock& lock, const CallOptions& options,
                        Callback<FileLockFence> callback) const;

@@ -40,6 +40,12 @@ std::unexpected<Error> make_lock_error(Status status) {
   }
 }
 
+/// `status` is an error of LockLease::get_expiry_time.
+std::unexpected<Error> make_hold_error(Status status) {
+  return status == Status::no_locks ? make_local_error(status, "the owner has no lock in this file")
+                                    : make_lock_error(status);
+}
+
 }  // namespace
 
 TimePoint FileLockClient::get_deadline(const CallOptions& options) const {
@@ -282,9 +288,7 @@ Task<Result<TimePoint>> FileLockClient::run_confirmation(FileLock lock, TimePoin
                                                          TimePoint deadline) {
   while (true) {
     const auto expiry_time = get_lease(lock.inode).get_expiry_time(lock);
-    if (!expiry_time && expiry_time.error() == Status::no_locks)
-      co_return make_local_error(Status::no_locks, "the owner has no lock in this file");
-    if (!expiry_time) co_return make_lock_error(expiry_time.error());
+    if (!expiry_time) co_return make_hold_error(expiry_time.error());
     if (*expiry_time > std::max(min_time, context_.get_time())) co_return *expiry_time;
     if (is_closed_ || context_.get_time() >= deadline) co_return make_lock_error(Status::retry);
     co_await sleep_for(context_.get_scheduler(), state_check_interval);
@@ -301,6 +305,17 @@ Task<Result<FileLockFence>> FileLockClient::run_fence_query(FileLock lock, TimeP
   Result<TimePoint> end_time = co_await run_confirmation(lock, TimePoint::min(), deadline);
   if (!end_time) co_return std::unexpected(std::move(end_time.error()));
   co_return FileLockFence{std::to_underlying(get_lease(lock.inode).get_id()), lock.kind, lock.owner};
+}
+
+Result<LockFence> FileLockClient::get_lock_fence(const FileLock& lock) {
+  const LockLease& lease = get_lease(lock.inode);
+  if (const auto expiry_time = lease.get_expiry_time(lock); !expiry_time)
+    return make_hold_error(expiry_time.error());
+  return lease.get_fence();
+}
+
+void FileLockClient::append_session_fences(std::vector<LockFence>& fences) const {
+  for (const auto& [shard, lease] : leases_) lease.append_session_fences(fences);
 }
 
 void FileLockClient::announce_release(const FileLock& lock, const CallOptions& options,

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <tuple>
+#include <vector>
 
 #include "client/lock_lease.h"
 #include "fieldlock/client.h"
@@ -28,6 +29,9 @@ class FileLockClient {
   void confirm_locks(const FileLock& lock, TimePoint min_time, const CallOptions& options,
                      Callback<TimePoint> callback);
   void get_fence(const FileLock& lock, const CallOptions& options, Callback<FileLockFence> callback);
+  [[nodiscard]] Result<LockFence> get_lock_fence(const FileLock& lock);
+  /// Appends the fences of the held and the lost locks without FileLock::is_open.
+  void append_session_fences(std::vector<LockFence>& fences) const;
   void announce_release(const FileLock& lock, const CallOptions& options, Callback<void> callback);
 
   /// The cluster refuses this session, so its locks will expire.

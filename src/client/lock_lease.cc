@@ -105,8 +105,11 @@ auto LockLease::make_release(const OwnerKey& key, LockRanges max_modes) const ->
 
 Task<> LockLease::run_batches() {
   while (!is_stopped_) {
-    // An unused lease expires by itself, or the next one replaces it.
-    if (holds_.empty() && wait_count_ == 0 && cancelled_wait_ids_.empty()) id_ = {};
+    // An unused lease expires by itself, or the next one replaces it. Until its renewal is due, further locks
+    // reuse it, so that a process that locks often collects few fences.
+    if (holds_.empty() && wait_count_ == 0 && cancelled_wait_ids_.empty() &&
+        context_.get_time() >= renewal_time_)
+      id_ = {};
     if (id_ == LockLeaseId{}) cancelled_wait_ids_.clear();
     const bool is_renewal_due =
         (std::exchange(has_unsent_wait_, false) || context_.get_time() >= renewal_time_) &&
@@ -134,6 +137,7 @@ Task<> LockLease::send_batch(FileLockBatch batch) {
     if (result.status == Status::retry || (result.status == Status::ok && is_late)) {
       co_await sleep_for(context_.get_scheduler(), attempt_delay);
     } else if (result.status == Status::lock_lost) {
+      if (!result.has_lost_locks) erase_released_holds();
       handle_lease_loss();
     } else if (result.status != Status::ok || result.outcomes.size() != sent_changes_.size()) {
       fail_lease(result.status != Status::ok ? result.status : Status::invalid_argument);
@@ -210,6 +214,7 @@ void LockLease::apply_outcome(Change& change, FileLockOutcome outcome) {
       outcome.status = clear_lost_ranges(change);
     } else {
       hold.pid = change.lock.pid;
+      if (!change.lock.is_open) add_session_fence(key);
       if (change.outcome.is_set()) {
         context_.record("client.file_lock_undone");
         queued_changes_.push_front(make_release(key, hold.ranges));
@@ -224,6 +229,7 @@ void LockLease::apply_outcome(Change& change, FileLockOutcome outcome) {
       }
     }
     if (hold.ranges.empty()) holds_.erase(key);
+    erase_unused_session_fence(key);
   }
   change.outcome.set(outcome);
 }
@@ -234,6 +240,7 @@ Status LockLease::clear_lost_ranges(const Change& change) {
   lost->second = change.max_modes ? intersect_ranges(lost->second, *change.max_modes)
                                   : replace_range(lost->second, get_range(change.lock));
   if (lost->second.empty()) lost_ranges_.erase(lost);
+  erase_unused_session_fence(get_owner_key(change.lock));
   return Status::lock_lost;
 }
 
@@ -241,6 +248,28 @@ void LockLease::add_lost_ranges(const OwnerKey& key, const LockRanges& ranges) {
   LockRanges& lost = lost_ranges_[key];
   lost = combine_ranges(lost, ranges,
                         [](FileLockMode left, FileLockMode right) { return std::max(left, right); });
+}
+
+void LockLease::add_session_fence(const OwnerKey& key) {
+  if (session_fences_.try_emplace(key, get_fence()).second) ++session_fence_counts_[get_fence()];
+}
+
+void LockLease::erase_unused_session_fence(const OwnerKey& key) {
+  if (holds_.contains(key) || lost_ranges_.contains(key)) return;
+  const auto node = session_fences_.extract(key);
+  if (node && --session_fence_counts_.at(node.mapped()) == 0) session_fence_counts_.erase(node.mapped());
+}
+
+void LockLease::append_session_fences(std::vector<LockFence>& fences) const {
+  for (const LockFence& fence : std::views::keys(session_fence_counts_)) fences.push_back(fence);
+}
+
+void LockLease::erase_released_holds() {
+  for (const std::shared_ptr<Change>& change : sent_changes_) {
+    if (change->sent_ranges != LockRanges{}) continue;
+    holds_.erase(get_owner_key(change->lock));
+    erase_unused_session_fence(get_owner_key(change->lock));
+  }
 }
 
 void LockLease::handle_lease_loss() {

@@ -52,6 +52,9 @@ class LockLease {
   void withdraw_wait(std::uint64_t wait_id) { announced_waits_.erase(wait_id); }
 
   [[nodiscard]] LockLeaseId get_id() const { return id_; }
+  [[nodiscard]] LockFence get_fence() const { return {std::to_underlying(shard_), std::to_underlying(id_)}; }
+  /// See FileLockClient::append_session_fences.
+  void append_session_fences(std::vector<LockFence>& fences) const;
   /// Returns until when the locks of the owner of `lock` last, Status::lock_lost or Status::no_locks.
   [[nodiscard]] std::expected<TimePoint, Status> get_expiry_time(const FileLock& lock) const;
   /// An owner that has lost a range counts as unlocked.
@@ -91,6 +94,11 @@ class LockLease {
   [[nodiscard]] Status clear_lost_ranges(const Change& change);
   void add_lost_ranges(const OwnerKey& key, const LockRanges& ranges);
   void handle_lease_loss();
+  /// Forgets the holds that the batch in flight releases wholly.
+  void erase_released_holds();
+  /// From now until the owner has neither held nor lost ranges, the current lease fences the session.
+  void add_session_fence(const OwnerKey& key);
+  void erase_unused_session_fence(const OwnerKey& key);
 
   SessionContext& context_;
   CallTable& calls_;
@@ -106,6 +114,8 @@ class LockLease {
   bool has_unsent_wait_ = false;
   /// Ranges whose owner believes that it holds them.
   std::map<OwnerKey, LockRanges> lost_ranges_;
+  std::map<OwnerKey, LockFence> session_fences_;
+  std::map<LockFence, std::size_t> session_fence_counts_;  ///< Of the values of `session_fences_`.
   std::deque<std::shared_ptr<Change>> queued_changes_;
   std::vector<std::shared_ptr<Change>> sent_changes_;
   std::vector<std::uint64_t> cancelled_wait_ids_;

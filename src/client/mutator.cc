@@ -1,5 +1,8 @@
 #include "client/mutator.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "common/protocol/validation.h"
@@ -32,6 +35,12 @@ bool addresses_handle(const MutationPlan& plan, InodePair inodes) {
 bool is_resolved_from_path(const MutationPlan& plan, InodeId inode) {
   return inode != InodeId{} && inode != plan.location->base &&
          (plan.other_location == nullptr || inode != plan.other_location->base);
+}
+
+std::vector<LockFence> remove_duplicates(std::vector<LockFence> fences) {
+  std::ranges::sort(fences);
+  fences.erase(std::ranges::unique(fences).begin(), fences.end());
+  return fences;
 }
 
 /// Returns the result of a request that ends before its path is resolved.
@@ -101,6 +110,12 @@ Task<Result<AnyReply>> Mutator::run_mutation(const AnyRequest& request, Mutation
                                                               .credentials = call.credentials,
                                                               .fences = select_fences(plan),
                                                               .operation = std::move(plan.operation)});
+  // A fenced caller can still take and release explicit locks, which change no file.
+  if (is_write && !pending) mutation.lock_fences = remove_duplicates(std::move(call.lock_fences));
+  if (mutation.lock_fences.size() > max_lock_fence_count) {
+    co_return make_local_error(Status::invalid_argument,
+                               fmt::format("more than {} distinct lock_fences", max_lock_fence_count));
+  }
   if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation))
     set_size->fingerprint = context_.get_transport().get_fingerprint();
   std::optional<InodePair> stale_inodes;
@@ -280,6 +295,8 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
   if (result.status == Status::ok && std::holds_alternative<ContentOperation>(operation))
     return LockReply{result.token, result.inode};
   if (result.status == Status::lock_lost) locks_.record_lost_lock(result.inode, result.token);
+  if (result.status == Status::no_locks && !mutation.lock_fences.empty())
+    return make_error(result.status, "the caller has lost a file lock");
   if (result.status != Status::ok) return make_error(result.status);
   if (const auto* lock = std::get_if<LockOperation>(&operation)) {
     const Fence fence{result.inode, lock->groups & get_applicable_groups(result.type), result.token};

@@ -80,6 +80,7 @@ struct SessionCore::State {
 
   Task<> run_call(AnyRequest request, CallContext call, Callback<AnyReply> callback) {
     std::optional<client::MutationPlan> plan = client::plan_mutation(request);
+    if (plan) file_locks.append_session_fences(call.lock_fences);
     Task<Result<AnyReply>> task = plan ? mutator.run(request, *plan, call) : reader.run(request, call);
     Result<AnyReply> result = co_await task;
     calls.release_names(call);
@@ -183,9 +184,9 @@ void SessionCore::execute(AnyRequest request, CallOptions options, Callback<AnyR
   if (auto error = state_->check_admission(options.credentials, !is_end_of_scope(request))) {
     return callback(std::unexpected(std::move(*error)));
   }
-  state_->tasks.spawn(state_->run_call(std::move(request),
-                                       state_->start_call(std::move(options.credentials), options.timeout),
-                                       std::move(callback)));
+  CallContext call = state_->start_call(std::move(options.credentials), options.timeout);
+  call.lock_fences = std::move(options.lock_fences);
+  state_->tasks.spawn(state_->run_call(std::move(request), std::move(call), std::move(callback)));
 }
 
 void SessionCore::resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,

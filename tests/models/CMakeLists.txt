@@ -105,6 +105,11 @@ add_model_test(file_locks verified)
 add_broken_variants(file_locks confirmed_locks_are_held COUNT_FROM_RECEIPT NO_WAIT_AFTER_FAILOVER ANSWER_BEFORE_COMMIT
   ANSWER_WITHOUT_READ_LEASE APPLY_OLD_BATCH REPLACE_AT_OLD_BATCH RENEW_ANY_LEASE)
 
+add_model_test(lock_fence verified)
+add_broken_variants(lock_fence no_change_after_takeover SKIP_FENCE IGNORE_PIN FORGET_EVICTED_LEASE)
+add_broken_variants(lock_fence loss_needs_conflict END_WITHOUT_CONFLICT)
+add_broken_variants(lock_fence released_fence_is_valid REFUSE_ENDED_LEASE)
+
 add_model_test(write_lock verified)
 add_broken_variants(write_lock closed_bytes_stay PUBLISH_WITHOUT_LOCK SHARE_COPY_TARGET TRUST_ANY_COPY)
 add_broken_variants(write_lock discarded_bytes_never_return TRUST_OLD_TAIL SKIP_TRIM KEEP_TAIL_VALID)

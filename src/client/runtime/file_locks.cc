@@ -96,6 +96,18 @@ void FileLocks::confirm_locks_async(const FileLock& lock, const CallOptions& opt
   post_call(*session_, options, std::move(callback), start);
 }
 
+Result<LockFence> FileLocks::get_lock_fence(const FileLock& lock) const {
+  return client::wait_for_result<LockFence>(
+      [&](auto callback) { get_lock_fence_async(lock, std::move(callback)); });
+}
+
+void FileLocks::get_lock_fence_async(const FileLock& lock, Callback<LockFence> callback) const {
+  post_call(*session_, {}, std::move(callback),
+            [lock](auto& locks, const auto& /*effective*/, auto on_result) {
+              on_result(locks.get_lock_fence(lock));
+            });
+}
+
 void FileLocks::get_fence_async(const FileLock& lock, const CallOptions& options,
                                 Callback<FileLockFence> callback) const {
   post_call(*session_, options, std::move(callback),

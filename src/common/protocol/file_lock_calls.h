@@ -111,6 +111,8 @@ struct FileLockResult {
   std::vector<FileLockOutcome> outcomes;  ///< One for each change, or one for a query.
   FileLockReport report;
   std::vector<FileLockWait> blocking_waits;
+  /// With Status::lock_lost. If it is false, an earlier copy of the batch may have released the last locks.
+  bool has_lost_locks = false;
 };
 
 struct FileLockCall {

@@ -12,7 +12,7 @@ namespace fieldlock {
 
 /// Names a lock that an operation takes. The order of keys is the global acquisition order.
 struct LockKey {
-  enum class Kind : std::uint8_t { directory_move, layout, name, inode, last = inode };
+  enum class Kind : std::uint8_t { directory_move, layout, name, inode, lock_lease, last = lock_lease };
 
   Kind kind = Kind::directory_move;
   InodeId inode{};
@@ -34,6 +34,11 @@ struct LockKey {
   /// One link of `inode`. It orders the changes to that link while the link group is held in update mode.
   static LockKey for_link(InodeId inode, std::uint64_t link_id) {
     return {Kind::inode, inode, get_home_shard(inode), first_link_slot + link_id};
+  }
+
+  /// A transaction shares it while it relies on the fence. Nobody else gets the lease's file locks meanwhile.
+  static LockKey for_lock_lease(ShardId shard, std::uint64_t lease) {
+    return {Kind::lock_lease, {}, shard, lease};
   }
 
   /// Returns the group of a key made by for_group, else Groups::none.

@@ -216,6 +216,7 @@ struct Mutation {
   Target target;
   Operation operation;
   std::vector<SequenceRange> retained_sequences;  ///< Ascending and disjoint.
+  std::vector<LockFence> lock_fences;             ///< It fails with Status::no_locks if one has lost a lock.
 };
 
 enum class MutationOutcome : std::uint8_t {

@@ -151,6 +151,13 @@ struct FenceQuery {
   auto operator<=>(const FenceQuery&) const = default;
 };
 
+/// Whether the lock lease has lost none of its file locks.
+struct LockFenceQuery {
+  using Fact = bool;
+  std::uint64_t lease = 0;
+  auto operator<=>(const LockFenceQuery&) const = default;
+};
+
 /// Whether the shard still awaits the execution of a DelegatedRename, and nothing there delays it.
 struct DelegationQuery {
   using Fact = bool;
@@ -161,7 +168,7 @@ struct DelegationQuery {
 
 using Query = std::variant<NameQuery, OwnershipQuery, LinkTargetQuery, LastLinkQuery, ParentQuery,
                            LayoutQuery, ContributorsQuery, HasPartQuery, PartRemovalQuery, MtimeVersionQuery,
-                           FenceQuery, DelegationQuery>;
+                           FenceQuery, DelegationQuery, LockFenceQuery>;
 using AnyFact = std::variant<bool, std::uint64_t, InodeId, Layout, std::vector<ShardId>, NameQuery::Fact,
                              OwnershipQuery::Fact, LinkTargetQuery::Fact, PartRemovalQuery::Fact>;
 

@@ -144,7 +144,7 @@ bool is_valid_sequence_window(std::uint64_t sequence_floor,
 Status validate_mutation(const Mutation& mutation) {
   if (mutation.sequence == 0 || mutation.sequence_floor > mutation.sequence ||
       !is_valid_sequence_window(mutation.sequence_floor, mutation.retained_sequences) ||
-      mutation.fences.size() > max_session_lock_count ||
+      mutation.fences.size() > max_session_lock_count || mutation.lock_fences.size() > max_lock_fence_count ||
       mutation.credentials.supplementary_gids.size() > max_supplementary_gid_count) {
     return Status::invalid_argument;
   }

@@ -7,10 +7,14 @@
 namespace fieldlock {
 
 struct FileLockOptions {
-  /// A client's locks on a shard end after this long without a renewal, or after this many grant leases if
-  /// that is longer.
+  /// A client's lease on a shard is overdue after this long without a renewal, or after this many grant
+  /// leases if that is longer. Another client's conflicting call then ends it.
   Duration min_lease_duration = 10s;
   int min_grant_lease_count = 4;
+  /// An overdue lease with locks ends after this long at one authority, even without a conflict.
+  Duration max_overdue_duration = std::chrono::hours{1};
+  /// See LostLockLeases. It is positive, and must never grow for an existing shard.
+  std::size_t lost_lease_capacity = 16'384;
   /// Leases age in steps of this length.
   Duration sweep_interval = 250ms;
   /// A waiter that does not claim its turn within this time leaves the queue, until it asks again.

@@ -66,6 +66,21 @@ auto FileLockTable::find_conflict(const OwnedRanges& request) const -> std::opti
   return std::nullopt;
 }
 
+bool FileLockTable::blocks_request(ClientId client, const OwnedRanges& request) const {
+  for (auto hold = holds_.lower_bound({client}); hold != holds_.end() && hold->first.client == client;
+       ++hold) {
+    if (find_conflicting_range(hold->second, request) != nullptr) return true;
+  }
+  return false;
+}
+
+bool FileLockTable::blocks_waiter(FileLockOwner owner) const {
+  const Hold& hold = holds_.at(owner);
+  return std::ranges::any_of(blocked_index_.get_candidates(hold), [&](const auto& entry) {
+    return entry.first.client != owner.client && find_conflicting_range(hold, *entry.second) != nullptr;
+  });
+}
+
 bool FileLockTable::is_grantable(const OwnedRanges& request, std::optional<TimePoint> wait_start_time,
                                  TimePoint now) {
   if (find_conflict(request)) return false;

@@ -76,6 +76,10 @@ class FileLockTable {
   [[nodiscard]] const LockRanges& get_held_ranges(FileLockOwner owner) const;
 
   [[nodiscard]] std::optional<Conflict> find_conflict(const OwnedRanges& request) const;
+  /// Returns whether a lock of an owner of `client` conflicts with `request`.
+  [[nodiscard]] bool blocks_request(ClientId client, const OwnedRanges& request) const;
+  /// Returns whether a lock of `owner` conflicts with a waiter of another client.
+  [[nodiscard]] bool blocks_waiter(FileLockOwner owner) const;
   /// Returns whether no lock and no offer conflicts with `request`. One that has waited since
   /// `wait_start_time` also yields to earlier waiters.
   [[nodiscard]] bool is_grantable(const OwnedRanges& request, std::optional<TimePoint> wait_start_time,

@@ -25,6 +25,7 @@ class LockTable {
   explicit LockTable(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   [[nodiscard]] bool is_empty() const { return locks_.empty(); }
+  [[nodiscard]] bool is_held(const LockKey& key) const { return find_lock(key) != nullptr; }
   [[nodiscard]] bool is_held_exclusively(const LockKey& key) const;
   /// Returns whether anyone holds `key` for writing, or waits for it.
   [[nodiscard]] bool has_writer(const LockKey& key) const;

@@ -38,6 +38,7 @@ std::optional<MutationResult> MutationPlanner::plan() {
                              mutation_.operation);
   if (status == Status::ok && is_unconditional_) return result_;
   if (lost_fence_ != nullptr) status = Status::lock_lost;
+  if (status == Status::ok) status = check_lock_fences();
   if (status == Status::ok && is_growth(mutation_.operation) &&
       planner_.get_workspace().get_namespace().state.is_out_of_space())
     status = Status::no_space;
@@ -54,6 +55,16 @@ std::optional<MutationResult> MutationPlanner::plan() {
   if (lost_fence_ != nullptr)
     return MutationResult{.status = status, .inode = lost_fence_->inode, .token = lost_fence_->token};
   return result_.outcome == MutationOutcome::redirected ? result_ : MutationResult{.status = status};
+}
+
+Status MutationPlanner::check_lock_fences() {
+  for (const LockFence& fence : mutation_.lock_fences) {
+    const auto shard = static_cast<ShardId>(fence.shard);
+    // A loss is final, so a refusal needs no lock. Repeated refusals would otherwise delay the next holder.
+    if (!planner_.read(shard, LockFenceQuery{fence.lease}, true)) return Status::no_locks;
+    planner_.lock(LockKey::for_lock_lease(shard, fence.lease), LockMode::shared);
+  }
+  return Status::ok;
 }
 
 std::optional<MutationResult> MutationPlanner::plan_void() {

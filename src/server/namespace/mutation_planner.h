@@ -88,6 +88,7 @@ class MutationPlanner {
   [[nodiscard]] std::vector<ShardId> stop_fragments(InodeId directory);
 
  private:
+  [[nodiscard]] Status check_lock_fences();
   [[nodiscard]] OwnershipQuery::Fact read_directory_ownership(InodeId directory);
   [[nodiscard]] Status remove_directory(InodeId directory);
 

@@ -86,6 +86,10 @@ bool QueryEvaluator::operator()(const FenceQuery& query) const {
   });
 }
 
+bool QueryEvaluator::operator()(const LockFenceQuery& query) const {
+  return !workspace_.get_namespace().has_lost_file_locks(query.lease);
+}
+
 bool QueryEvaluator::operator()(const DelegationQuery& query) const {
   const Delegation* delegation = workspace_.get_namespace().find_delegation(query.client, query.sequence);
   return delegation != nullptr && delegation->is_executable(workspace_, owner_);

@@ -29,6 +29,7 @@ class QueryEvaluator {
   PartRemovalQuery::Fact operator()(const PartRemovalQuery& query) const;
   std::uint64_t operator()(const MtimeVersionQuery& query) const;
   bool operator()(const FenceQuery& query) const;
+  bool operator()(const LockFenceQuery& query) const;
   bool operator()(const DelegationQuery& query) const;
 
   [[nodiscard]] Facts evaluate_all(const std::vector<Query>& queries) const;

@@ -40,6 +40,7 @@ enum class RowKind : std::uint8_t {
   file_lock_lease = 'f',  ///< encoded client: see FileLockService
   file_lock = 'g',        ///< encoded file and owner: its pid and LockRanges
   holder = 'h',           ///< server: see HolderRegistry; present while it may hold cached values
+  lost_lock_lease = 'k',  ///< encoded LockLeaseId: the same; see LostLockLeases
   latest_epoch = 'l',     ///< A recent request epoch, at which the cluster resumes.
   restore = 'm',          ///< RestoreMarker; present while a restore loads the shard
   absent_names = 'n',     ///< directory: nothing; present while absent names of it may be granted
@@ -48,7 +49,7 @@ enum class RowKind : std::uint8_t {
   result_sources = 't',   ///< directory: std::vector<ResultSource>
   unreported = 'u',       ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "abdefghlmnprtu";
+inline constexpr std::string_view recovered_row_kinds = "abdefghklmnprtu";
 
 struct InodeRow {
   /// A SizeGroup without its ContentState and RecoveryState.

@@ -154,6 +154,8 @@ struct ShardNamespace {
       [](Workspace& /*workspace*/, const TransactionId& /*id*/, bool /*is_committed*/) {};
   /// Returns whether the owner of the fence holds a file lock on the inode, as of the latest change.
   std::function<bool(InodeId, const FileLockFence&)> holds_file_lock;
+  /// Takes a LockFence::lease of this shard, and answers as of the latest change.
+  std::function<bool(std::uint64_t)> has_lost_file_locks;
   /// Returns whether a hold on the inode keeps every waiter for the groups waiting, and no writer has
   /// reserved them.
   std::function<bool(InodeId, const ExplicitHold&, Groups)> blocks_all_waiters =

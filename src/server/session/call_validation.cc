@@ -52,7 +52,9 @@ struct CallValidator {
 
   Status operator()(const Mutation& mutation) const {
     const auto is_invalid = [&](const Fence& fence) { return validate_inode(fence.inode) != Status::ok; };
-    if (mutation.client != client || std::ranges::any_of(mutation.fences, is_invalid))
+    const auto has_no_shard = [&](const LockFence& fence) { return fence.shard >= cluster_map.shard_count; };
+    if (mutation.client != client || std::ranges::any_of(mutation.fences, is_invalid) ||
+        std::ranges::any_of(mutation.lock_fences, has_no_shard))
       return Status::invalid_argument;
     if (const Status status = validate_mutation(mutation); status != Status::ok) return status;
     InodeId other_inode = mutation.target.inode;

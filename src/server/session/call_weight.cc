@@ -15,7 +15,8 @@ constexpr std::size_t list_entry_count_per_call = 16;
 constexpr std::size_t bytes_per_call = 1024;
 
 std::size_t count_variable_bytes(const Mutation& mutation) {
-  const std::size_t byte_count = std::span{mutation.fences}.size_bytes();
+  const std::size_t byte_count =
+      std::span{mutation.fences}.size_bytes() + std::span{mutation.lock_fences}.size_bytes();
   if (const auto* set_xattr = std::get_if<SetXattrOperation>(&mutation.operation))
     return byte_count + set_xattr->xattr.value.size();
   if (const Publication* publication = find_publication(mutation.operation)) {

@@ -121,6 +121,7 @@ void Authority::restore_row(const KeyValue& row) {
                                   decode_row<std::vector<ShardId>>(row.value));
     case RowKind::file_lock_lease:
     case RowKind::file_lock:
+    case RowKind::lost_lock_lease:
       return file_locks_.restore_row(row);
     case RowKind::holder:
       return holders_.restore(row);

@@ -36,7 +36,7 @@ bool RenameDelegator::can_delegate(const Mutation& mutation) const {
   const auto* rename = std::get_if<RenameOperation>(&mutation.operation);
   // A batch runs on behalf of no client, so the explicit locks of a member's own client would stop it.
   return rename != nullptr && !rename->no_replace && !rename->should_exchange && mutation.fences.empty() &&
-         environment_.options.max_batch_rename_count != 0;
+         mutation.lock_fences.empty() && environment_.options.max_batch_rename_count != 0;
 }
 
 bool RenameDelegator::is_contended(const Mutation& mutation) const {

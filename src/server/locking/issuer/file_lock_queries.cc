@@ -1,4 +1,4 @@
-// The requests of a FileLockService that journal nothing.
+// The requests of a FileLockService that change no lock of their sender.
 
 #include "common/protocol/inspection_calls.h"
 #include "common/protocol/permissions.h"
@@ -101,10 +101,17 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockQu
   const Permission permission = co_await read_permission(query.file, query.access);
   if (!permission) co_return FileLockResult{permission.error()};
   if (!query.range) co_return FileLockResult{.report = make_report(query.file.inode)};
+  const OwnedRanges request{{client, query.owner}, 0, {*query.range}};
+  while (true) {
+    std::set<ClientId> overdue_holders;
+    list_overdue_holders(query.file, request, overdue_holders);
+    if (end_leases(overdue_holders)) break;
+    co_await yield_background_work(context_.scheduler);
+  }
   FileLockResult result;
   const auto table = tables_.find(query.file);
   if (table == tables_.end()) co_return result;
-  if (const auto conflict = table->second.find_conflict({{client, query.owner}, 0, {*query.range}})) {
+  if (const auto conflict = table->second.find_conflict(request)) {
     result.outcomes.push_back(
         {Status::busy, context_.scheduler.get_time() < conflict->hold->release_notice_end_time});
     result.report.holders.push_back(make_entry(query.file, *conflict->hold, conflict->range));

@@ -34,6 +34,11 @@ FileLockService::FileLockService(ServerContext context, ShardNamespace& space, c
       lease_duration_(std::max(options.min_lease_duration,
                                options.min_grant_lease_count * context.cluster_map.lease_duration)) {
   space_.holds_file_lock = std::bind_front(&FileLockService::holds_lock, this);
+  space_.has_lost_file_locks = [this](std::uint64_t lease) { return has_lost_locks(LockLeaseId{lease}); };
+}
+
+bool FileLockService::has_lost_locks(LockLeaseId lease) const {
+  return !live_lease_ids_.contains(lease) && lost_leases_.may_be_lost(lease);
 }
 
 bool FileLockService::holds_lock(InodeId inode, const FileLockFence& fence) const {
@@ -46,10 +51,13 @@ bool FileLockService::holds_lock(InodeId inode, const FileLockFence& fence) cons
 
 void FileLockService::restore_row(const KeyValue& row) {
   const std::string_view key_suffix = std::string_view{row.key}.substr(1);
-  if (static_cast<RowKind>(row.key.front()) == RowKind::file_lock_lease) {
+  const auto kind = static_cast<RowKind>(row.key.front());
+  if (kind == RowKind::lost_lock_lease) return lost_leases_.restore_row(row);
+  if (kind == RowKind::file_lock_lease) {
     Lease& lease = leases_[decode_row<ClientId>(key_suffix)];
     lease.row = decode_row<LeaseRow>(row.value);
     lease.inherited_end_time = context_.scheduler.get_time() + add_drift(lease.row.duration);
+    if (lease.row.id != LockLeaseId{}) live_lease_ids_.insert(lease.row.id);
     return;
   }
   const auto key = decode_row<HoldKey>(key_suffix);
@@ -83,15 +91,31 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
     permissions.emplace_back(FileLockMode::unlocked);
     if (change.access) permissions.back() = co_await read_permission(change.file, *change.access);
   }
-  while (is_replacing_lease(client, batch)) {
-    std::size_t remaining_count = options_.slice_lock_count;
-    if (!end_lease(client, remaining_count)) co_await yield_background_work(context_.scheduler);
+  // No suspension follows the last pass, so each change finds only conflicts with confirmed or pinned leases.
+  while (has_new_changes(client, batch)) {
+    std::set<ClientId> ending_clients;
+    // A batch without a lease replaces the client's earlier one.
+    if (batch.lease == LockLeaseId{} && leases_.contains(client)) {
+      if (is_pinned(leases_.at(client))) co_return FileLockResult{Status::retry};
+      ending_clients.insert(client);
+    }
+    for (std::size_t index = 0; index < batch.changes.size() && !overdue_clients_.empty(); ++index) {
+      const FileLockChange& change = batch.changes[index];
+      if (get_strongest_mode(change.ranges) <= permissions[index].value_or(FileLockMode::unlocked))
+        list_overdue_holders(change.file, {{client, change.owner}, change.pid, change.ranges},
+                             ending_clients);
+    }
+    if (ending_clients.empty()) break;
+    if (!end_leases(ending_clients)) co_await yield_background_work(context_.scheduler);
   }
   if (batch.lease == LockLeaseId{} && !leases_.contains(client) && space_.numbers.is_exhausted())
     co_return FileLockResult{Status::no_locks};
   if (!batch.changes.empty()) space_.state.begin_change();
   Lease* lease = find_or_start_lease(client, batch);
-  if (lease == nullptr) co_return FileLockResult{Status::lock_lost};
+  if (lease == nullptr)
+    co_return FileLockResult{.status = Status::lock_lost, .has_lost_locks = has_lost_locks(batch.lease)};
+  if (overdue_clients_.erase(client) != 0) context_.counters.record("file_lock.overdue_lease_renewed");
+  lease->blocks_waiter = false;
   lease->age = {};
   lease->is_renewed = true;
   // After lease_ms was lowered, the client may rely on the reply of an earlier authority until it has
@@ -118,10 +142,12 @@ Task<FileLockResult> FileLockService::handle_request(ClientId client, FileLockBa
   co_return result;
 }
 
-bool FileLockService::is_replacing_lease(ClientId client, const FileLockBatch& batch) const {
-  if (batch.lease != LockLeaseId{} || batch.changes.empty()) return false;
+bool FileLockService::has_new_changes(ClientId client, const FileLockBatch& batch) const {
+  if (batch.changes.empty()) return false;
   const auto lease = leases_.find(client);
-  return lease != leases_.end() && batch.sequence > lease->second.row.sequence;
+  if (lease == leases_.end()) return batch.lease == LockLeaseId{};
+  const LeaseRow& row = lease->second.row;
+  return batch.sequence > row.sequence && (batch.lease == LockLeaseId{} || batch.lease == row.id);
 }
 
 auto FileLockService::find_or_start_lease(ClientId client, const FileLockBatch& batch) -> Lease* {
@@ -133,6 +159,7 @@ auto FileLockService::find_or_start_lease(ClientId client, const FileLockBatch& 
   schedule_sweep();
   lease = &leases_[client];
   lease->row = {LockLeaseId{space_.numbers.allocate()}, lease_duration_, batch.process};
+  live_lease_ids_.insert(lease->row.id);
   return lease;
 }
 
@@ -242,11 +269,23 @@ void FileLockService::remove_wait(Lease& lease, std::uint64_t wait_id, bool is_g
   table.remove_waiter(node.mapped().key, is_granted);
 }
 
-bool FileLockService::end_lease(ClientId client, std::size_t& remaining_count) {
-  space_.state.begin_change();
+auto FileLockService::end_lease(ClientId client, std::size_t& remaining_count) -> EndProgress {
   Lease& lease = leases_.at(client);
-  if (std::exchange(lease.row.id, {}) != LockLeaseId{} && !lease.holds.empty())
+  if (is_pinned(lease)) return EndProgress::pinned;
+  space_.state.begin_change();
+  const LockLeaseId id = std::exchange(lease.row.id, {});
+  live_lease_ids_.erase(id);
+  if (id != LockLeaseId{} && !lease.holds.empty()) {
     context_.counters.record("file_lock.lease_ended_with_locks");
+    lease.row.lost_id = id;
+    lost_leases_.add_lease(id);
+    overdue_clients_.insert(client);
+  }
+  if (is_pinned(lease)) {
+    write_row(make_lease_key(client), encode(lease.row));
+    context_.counters.record("file_lock.lease_pinned");
+    return EndProgress::pinned;
+  }
   const std::size_t count = std::min(remaining_count, lease.waits.size() + lease.holds.size());
   for (std::size_t index = 0; index < count; ++index) {
     if (!lease.waits.empty()) {
@@ -262,19 +301,62 @@ bool FileLockService::end_lease(ClientId client, std::size_t& remaining_count) {
   if (is_erased) {
     write_row(make_lease_key(client), std::nullopt);
     leases_.erase(client);
+    overdue_clients_.erase(client);
   } else {
     // Without its id, the next authority cannot renew a lease that has lost some of its locks.
     write_row(make_lease_key(client), encode(lease.row));
     context_.counters.record("file_lock.lease_partly_erased");
   }
   finish_changes();
-  return is_erased;
+  return is_erased ? EndProgress::erased : EndProgress::partly_erased;
+}
+
+bool FileLockService::is_pinned(const Lease& lease) const {
+  return lease.row.lost_id != LockLeaseId{} &&
+         space_.locks.is_held(LockKey::for_lock_lease(space_.shard, std::to_underlying(lease.row.lost_id)));
+}
+
+void FileLockService::list_overdue_holders(LockedFile file, const OwnedRanges& request,
+                                           std::set<ClientId>& clients) const {
+  const auto table = tables_.find(file);
+  if (overdue_clients_.empty() || table == tables_.end() || !table->second.find_conflict(request)) return;
+  for (const ClientId client : overdue_clients_) {
+    if (client != request.owner.client && table->second.blocks_request(client, request) &&
+        !is_pinned(leases_.at(client)))
+      clients.insert(client);
+  }
+}
+
+bool FileLockService::end_leases(const std::set<ClientId>& clients) {
+  std::size_t remaining_count = options_.slice_lock_count;
+  return std::ranges::all_of(clients, [&](ClientId client) {
+    return remaining_count != 0 && end_lease(client, remaining_count) != EndProgress::partly_erased;
+  });
+}
+
+Duration FileLockService::get_overdue_duration(const Lease& lease) const {
+  // The first sweep after a renewal may follow it at once.
+  return lease.age - options_.sweep_interval - add_drift(lease.row.duration);
 }
 
 bool FileLockService::is_expired(const Lease& lease) const {
-  // The first sweep after a renewal may follow it at once.
-  return lease.row.id == LockLeaseId{} ||
-         lease.age - options_.sweep_interval >= add_drift(lease.row.duration);
+  return lease.row.id == LockLeaseId{} || lease.blocks_waiter ||
+         get_overdue_duration(lease) >= (lease.holds.empty() ? 0s : options_.max_overdue_duration);
+}
+
+void FileLockService::mark_overdue(ClientId client, Lease& lease) {
+  if (lease.holds.empty() || !overdue_clients_.insert(client).second) return;
+  context_.counters.record("file_lock.lease_overdue");
+  // The call that queues a later waiter ends the lease itself.
+  lease.blocks_waiter = std::ranges::any_of(awaited_files_, [&](LockedFile file) {
+    for (auto hold = lease.holds.lower_bound({file, 0}); hold != lease.holds.end() && hold->first == file;
+         ++hold) {
+      if (tables_.at(file).blocks_waiter({client, hold->second})) return true;
+    }
+    return false;
+  });
+  lease.announced_waits.clear();
+  while (!lease.waits.empty()) remove_wait(lease, lease.waits.begin()->first);
 }
 
 void FileLockService::store_age(ClientId client, Lease& lease) {
@@ -293,7 +375,8 @@ void FileLockService::end_expired_leases() {
   for (std::size_t remaining_count = options_.slice_lock_count;
        remaining_count != 0 && !expired_clients_.empty();) {
     const auto lease = leases_.find(expired_clients_.back());
-    if (lease == leases_.end() || !is_expired(lease->second) || end_lease(lease->first, remaining_count))
+    if (lease == leases_.end() || !is_expired(lease->second) ||
+        end_lease(lease->first, remaining_count) != EndProgress::partly_erased)
       expired_clients_.pop_back();
   }
   if (!expired_clients_.empty()) expiry_timer_ = {context_.scheduler, 1us, [this] { end_expired_leases(); }};
@@ -364,9 +447,11 @@ void FileLockService::run_sweep() {
     expired_clients_.clear();
     for (auto& [client, lease] : leases_) {
       lease.age += options_.sweep_interval;
+      const bool is_overdue = get_overdue_duration(lease) >= 0s;
+      if (is_overdue) mark_overdue(client, lease);
       if (is_expired(lease)) {
         expired_clients_.push_back(client);
-      } else if (!lease.holds.empty()) {
+      } else if (!is_overdue && !lease.holds.empty()) {
         store_age(client, lease);
       }
     }
