@@ -45,6 +45,8 @@ struct CallOptions {
   std::chrono::milliseconds timeout{30'000};
   /// A mutation fails with Status::no_locks if one of these has lost a file lock. See FileLocks.
   std::vector<LockFence> lock_fences{};
+  /// Of a read that root makes on behalf of a user: that user, for `fieldlock top` and the fair shares.
+  std::optional<std::uint32_t> accounted_uid{};
 };
 
 struct ClusterOptions {

@@ -109,6 +109,10 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
   exchange.deadline = call.deadline;
   exchange.stale_time = call.deadline - ((call.deadline - context_.get_time()) / 2);
   exchange.flow = {call.credentials.uid, is_read_call(exchange.call.body)};
+  if (auto* read = std::get_if<ReadCall>(&exchange.call.body)) {
+    read->accounted_uid = call.accounted_uid;
+    exchange.flow.uid = read->get_accounted_uid();
+  }
   exchange.waiter = waiter;
   exchanges_.emplace_hint(exchanges_.end(), exchange.call.call_id,
                           Entry{&exchange, waiter.address(), exchange.walk, &call});

@@ -23,6 +23,7 @@ struct CallContext {
   unsigned stale_count = 0;                       ///< How often an inode that a path led to had been removed.
   std::vector<std::uint64_t> reserving_call_ids;  ///< The lookups whose names are reserved.
   std::vector<LockFence> lock_fences;             ///< Of a mutation.
+  std::uint32_t accounted_uid = 0;
 
   /// Returns whether lookups reserve their names. One stale inode usually means a removal, and two mean that
   /// a name keeps being replaced.

@@ -186,6 +186,7 @@ void SessionCore::execute(AnyRequest request, CallOptions options, Callback<AnyR
   }
   CallContext call = state_->start_call(std::move(options.credentials), options.timeout);
   call.lock_fences = std::move(options.lock_fences);
+  call.accounted_uid = options.accounted_uid.value_or(0);
   state_->tasks.spawn(state_->run_call(std::move(request), std::move(call), std::move(callback)));
 }
 

@@ -27,7 +27,7 @@ def run_usage_read(deployment):
     with fieldlock.Client(str(raw_user.config_path)) as client:
         assert capture_result(client.stat, inode) == "EACCES"
     if "--control" in sys.argv:
-        body = (READ_CALL_INDEX, 1000, 1000, 0, inode, 0, SIZE_GROUP, 0, 0, 0, 0, 0, 0, 0, 0)
+        body = (READ_CALL_INDEX, 1000, 1000, 0, inode, 0, SIZE_GROUP, 0, 0, 0, 0, 0, 0, 0, 0, 0)
     else:
         body = (CONTENT_CALL_INDEX, USAGE_READ_INDEX, 1, inode, 0)
     with RawSession(raw_user) as session:

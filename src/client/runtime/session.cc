@@ -76,7 +76,7 @@ void Client::Session::execute(AnyRequest request, const CallOptions& options, Ca
     scheduler.set_time(BootClock::now(), scheduler.get_wall_time_ns());
     return core_->execute(std::move(request), options, std::move(callback));
   }
-  const CallFlow flow{options.credentials.uid, is_read_request(request)};
+  const CallFlow flow{options.accounted_uid.value_or(options.credentials.uid), is_read_request(request)};
   actions_.post_action(
       [this, flow, request = std::move(request), options = options, post_time = BootClock::now(),
        callback = std::move(callback)]() mutable {

@@ -66,6 +66,11 @@ struct ReadCall {
   /// At most one. If the last lookup finds a directory, the server may start it with set_directory, as a call
   /// with the same id. It never does if is_resent is set.
   std::vector<Mutation> chained_mutations;
+  std::uint32_t accounted_uid = 0;  ///< See CallOptions. It is ignored unless `credentials` are root's.
+
+  [[nodiscard]] std::uint32_t get_accounted_uid() const {
+    return credentials.uid == 0 ? accounted_uid : credentials.uid;
+  }
 };
 struct ReadResult {
   /// Status::stale: target.inode does not exist. Status::not_found: the name is absent.

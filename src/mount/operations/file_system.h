@@ -141,6 +141,8 @@ struct Request {
   [[nodiscard]] CallOptions get_caller_options() const;
   /// For calls that check no permission. It saves reading the supplementary gids from /proc.
   [[nodiscard]] CallOptions get_unchecked_options() const;
+  /// For a read that the mount makes as root on the caller's behalf.
+  [[nodiscard]] CallOptions get_root_options() const { return {.accounted_uid = fuse_req_ctx(handle)->uid}; }
 
   template <class Call>
   [[nodiscard]] Result<typename Call::Reply> try_call_cluster(Call call, const CallOptions& options) const {

@@ -254,7 +254,8 @@ bool can_look_up_as_root(FileSystem& file_system, InodeId directory) {
 
 // Reading the supplementary gids costs more than the rest of a cached lookup, and they rarely decide it.
 void start_lookup(const Request& request, const EntryName& name) {
-  if (can_look_up_as_root(request.file_system, name.parent)) return look_up_name(request, name, {});
+  if (can_look_up_as_root(request.file_system, name.parent))
+    return look_up_name(request, name, request.get_root_options());
   const CallOptions options = request.get_unchecked_options();
   request.call_cluster_async(
       Stat{name.parent, Groups::ownership}, options,

@@ -200,7 +200,7 @@ void handle_removexattr(const Request& request, fuse_ino_t inode, const char* na
 
 Result<std::vector<Xattr>> read_all_xattrs(const Request& request, const Attributes& attributes) {
   const CallOptions options = is_root(request.file_system.client.get_effective_credentials({}))
-                                  ? CallOptions{}
+                                  ? request.get_root_options()
                                   : request.get_caller_options();
   const Result<ListXattrReply> list = request.try_call_cluster(ListXattr{attributes.inode}, options);
   if (!list) return std::unexpected(list.error());

@@ -39,7 +39,9 @@ void CallMonitor::begin_call(CallTrace& trace, ClientId client, const CallBody& 
           [&](const Mutation& call) {
             describe(static_cast<OperationIndex>(call.operation.index()), call.credentials.uid, call.target);
           },
-          [&](const ReadCall& call) { describe(find_operation("stat"), call.credentials.uid, call.target); },
+          [&](const ReadCall& call) {
+            describe(find_operation("stat"), call.get_accounted_uid(), call.target);
+          },
           [&](const ListCall& call) {
             describe(find_operation("list"), call.credentials.uid, {call.directory});
           },

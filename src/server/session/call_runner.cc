@@ -40,6 +40,7 @@ CallRunner::CallRunner(ServerContext context, const SessionServerOptions& option
 
 void CallRunner::start_call(Session& session, Call call) {
   if (const Credentials* credentials = find_credentials(call.body)) session.last_uid = credentials->uid;
+  if (const auto* read = std::get_if<ReadCall>(&call.body)) session.last_uid = read->get_accounted_uid();
   UserLoad& user = calls_.find_or_add_user(session.last_uid);
   if (!subtract_transit_delay(session, call)) {
     context_.counters.record("session.call_expired_in_transit");
