@@ -31,13 +31,6 @@ using FileResult = std::expected<Value, FileError>;
 /// The FileError::error_number of a call that lacks its lease. It is for the caller, and never for a program.
 inline constexpr int lease_needed_error = ENOLCK;
 
-struct LockFence {
-  std::uint32_t shard = 0;
-  std::uint64_t lease = 0;
-  auto operator<=>(const LockFence&) const = default;
-};
-inline constexpr std::size_t max_lock_fence_count = 1024;
-
 /// The file locks of the process that makes a change. The servers refuse its publication if one is lost.
 using WriteFences = std::vector<LockFence>;
 

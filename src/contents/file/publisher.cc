@@ -181,6 +181,7 @@ Task<> Publisher::commit_layers() {
     if (!layer.failure) {
       layer.publication.should_release = should_release;
       CallOptions options{.credentials = credentials_};
+      options.lock_fences.assign(layer.fences.begin(), layer.fences.end());
       is_committing_ = true;
       version = co_await context_.change_contents(inode_, layer.publication, std::move(options));
       is_committing_ = false;
