@@ -17,7 +17,7 @@ endforeach()
 Python3_add_library(fieldlock_python MODULE WITH_SOABI native/module.cc native/session.cc)
 target_compile_definitions(fieldlock_python PRIVATE FIELDLOCK_VERSION="${PROJECT_VERSION}")
 # The client is linked statically and exports nothing, so a wheel does not need libfieldlock.so.
-target_link_libraries(fieldlock_python PRIVATE external::shared_abseil fieldlock_client)
+target_link_libraries(fieldlock_python PRIVATE external::shared_abseil fieldlock_content_library)
 target_link_options(fieldlock_python PRIVATE LINKER:--exclude-libs,ALL LINKER:--gc-sections)
 set_target_properties(fieldlock_python PROPERTIES OUTPUT_NAME _native CXX_VISIBILITY_PRESET hidden
                                                   LIBRARY_OUTPUT_DIRECTORY ${package_directory})

@@ -145,6 +145,24 @@ typedef struct fieldlock_buffer {
   size_t size;
 } fieldlock_buffer;
 
+typedef struct fieldlock_xattr {
+  const char* name;
+  const char* value;
+  size_t value_size;
+} fieldlock_xattr;
+
+/// The attributes of a published file. Start from FIELDLOCK_DEFAULT_ATTRIBUTES, which NULL also means.
+typedef struct fieldlock_new_attributes {
+  uint32_t mode;
+  uint32_t uid;      ///< FIELDLOCK_KEEP_ID: as after a create.
+  uint32_t gid;      ///< Likewise.
+  int64_t mtime_ns;  ///< FIELDLOCK_KEEP_TIME: the time of the write.
+  const fieldlock_xattr* xattrs;
+  size_t xattr_count;
+} fieldlock_new_attributes;
+#define FIELDLOCK_DEFAULT_ATTRIBUTES \
+  {0644, FIELDLOCK_KEEP_ID, FIELDLOCK_KEEP_ID, FIELDLOCK_KEEP_TIME, NULL, 0}
+
 /// Runs on the calling thread, and may make calls. Returns false to end the listing.
 typedef bool fieldlock_entry_visitor(void* context, const char* name, const fieldlock_attributes* attributes);
 
@@ -232,6 +250,24 @@ fieldlock_status fieldlock_list_xattr(fieldlock_client* client, fieldlock_locati
                                       fieldlock_buffer* names, const fieldlock_options* options);
 fieldlock_status fieldlock_remove_xattr(fieldlock_client* client, fieldlock_location location,
                                         const char* name, const fieldlock_options* options);
+
+// These four need a cluster with a content store. file_contents.h defines their semantics.
+
+/// Reads up to the buffer's capacity. It gives fewer bytes only at the end of the file.
+fieldlock_status fieldlock_read(fieldlock_client* client, fieldlock_location location, uint64_t offset,
+                                fieldlock_buffer* bytes, const fieldlock_options* options);
+/// Writes up to `length` bytes to `descriptor`.
+fieldlock_status fieldlock_read_to(fieldlock_client* client, int descriptor, fieldlock_location location,
+                                   uint64_t offset, uint64_t length, uint64_t* byte_count,
+                                   const fieldlock_options* options);
+/// Flags: FIELDLOCK_NO_REPLACE.
+fieldlock_status fieldlock_publish(fieldlock_client* client, fieldlock_location location, const char* bytes,
+                                   size_t size, const fieldlock_new_attributes* attributes, uint32_t flags,
+                                   uint64_t* inode, const fieldlock_options* options);
+/// Publishes the bytes of `descriptor`, from its position on. Flags: FIELDLOCK_NO_REPLACE.
+fieldlock_status fieldlock_publish_from(fieldlock_client* client, int descriptor, fieldlock_location location,
+                                        const fieldlock_new_attributes* attributes, uint32_t flags,
+                                        uint64_t* inode, const fieldlock_options* options);
 
 /// Flags: FIELDLOCK_SHARED.
 fieldlock_status fieldlock_lock(fieldlock_client* client, fieldlock_location location, uint32_t groups,

@@ -4,12 +4,13 @@ import contextlib
 import copy
 import errno
 import functools
+import io
 import math
 import os
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from stat import S_IFIFO
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 from . import _native
 from ._errors import RetryError, UnknownOutcomeError, make_error
@@ -21,6 +22,7 @@ _Reply = TypeVar("_Reply")
 _PAGE_ENTRY_COUNT = 1000
 _MAX_TIMEOUT_SECONDS = 30 * 86400
 _REPEATED_RELEASE_SECONDS = 0.1
+_MAX_BYTE_COUNT = 2**64 - 1
 _XATTR_CONDITIONS = {
     0: _native.XattrCondition.any,
     os.XATTR_CREATE: _native.XattrCondition.create,
@@ -233,6 +235,36 @@ class Client:
         """Remove an extended attribute."""
         self._call(_native.make_remove_xattr(path, os.fsencode(attribute)), path)
 
+    def read(self, path: Location, offset: int = 0, length: int | None = None) -> bytes:
+        """Return the bytes of a file from `offset` on: at most `length`, or all."""
+        return _get_reply(self._session.read(path, *_convert_range(offset, length), self._options), path)
+
+    def read_to(self, descriptor: int, path: Location, offset: int = 0, length: int | None = None) -> int:
+        """Like read, but write the bytes to a file descriptor as they arrive, and return their count."""
+        reply = self._session.read_to(descriptor, path, *_convert_range(offset, length), self._options)
+        return _get_reply(reply, path)
+
+    def publish(
+        self,
+        path: Location,
+        data: bytes | bytearray | memoryview | BinaryIO,
+        mode: int = 0o644,
+        *,
+        uid: int | None = None,
+        gid: int | None = None,
+        mtime_ns: int | None = None,
+        xattrs: Mapping[str, bytes] | None = None,
+        no_replace: bool = False,
+    ) -> int:
+        """Create a file with its bytes and attributes, name it atomically, and return its inode number.
+
+        It replaces any non-directory, unless `no_replace` is set. A `data` that is an open file is read from its
+        position on.
+        """
+        encoded_xattrs = {os.fsencode(name): value for name, value in (xattrs or {}).items()}
+        attributes = _native.PublishOptions(mode, uid, gid, mtime_ns, encoded_xattrs, no_replace)
+        return _get_reply(self._session.publish(path, _convert_source(data), attributes, self._options), path)
+
     @contextlib.contextmanager
     def lock(self, path: Location, groups: Groups = Groups.SIMPLE, *, shared: bool = False) -> Iterator[int]:
         """Hold an explicit lock on `groups` during a with block, and yield its fencing token.
@@ -381,10 +413,7 @@ class Client:
         return _native.CallOptions(self._uid, self._gid, self._supplementary_gids, timeout_ms)
 
     def _call(self, request: "_native.Request[_Reply]", path: Location, new_path: Location | None = None) -> _Reply:
-        reply = self._session.execute(request, self._options)
-        if isinstance(reply, _native.Failure):
-            raise make_error(reply, path, new_path)
-        return reply
+        return _get_reply(self._session.execute(request, self._options), path, new_path)
 
     def _call_many(
         self, paths: Iterable[Location], make_request: Callable[[Location], "_native.Request[_Reply]"]
@@ -397,6 +426,33 @@ class Client:
             make_error(reply, path) if isinstance(reply, _native.Failure) else reply
             for path, reply in zip(path_list, replies)
         ]
+
+
+def _get_reply(reply: "_Reply | _native.Failure", path: Location, new_path: Location | None = None) -> _Reply:
+    if isinstance(reply, _native.Failure):
+        raise make_error(reply, path, new_path)
+    return reply
+
+
+def _convert_range(offset: int, length: int | None) -> tuple[int, int]:
+    if min(offset, length or 0) < 0:
+        raise ValueError(f"offset is {offset} and length is {length}; neither may be negative")
+    return min(offset, _MAX_BYTE_COUNT), _MAX_BYTE_COUNT if length is None else min(length, _MAX_BYTE_COUNT)
+
+
+def _convert_source(data: bytes | bytearray | memoryview | BinaryIO) -> bytes | int:
+    """Return the bytes, or a descriptor whose position is that of the file object."""
+    if isinstance(data, (bytes, bytearray, memoryview)):
+        return bytes(data)
+    if not hasattr(data, "read"):
+        raise TypeError(f"data is a {type(data).__name__}; it must be bytes or a binary file")
+    # The descriptor of any other object, such as a GzipFile, need not have the bytes that it reads.
+    if not isinstance(getattr(data, "raw", data), io.FileIO) or not data.seekable():
+        return bytes(data.read())
+    position = data.tell()
+    data.flush()
+    os.lseek(data.fileno(), position, os.SEEK_SET)
+    return data.fileno()
 
 
 def _convert_to_ns(seconds: float) -> int:

@@ -254,6 +254,48 @@ py::object confirm_file_locks(const Session& session, const FileLock& lock, cons
                   : py::cast(std::move(duration.error()));
 }
 
+py::object read_contents(const Session& session, py::handle path, std::uint64_t offset, std::uint64_t length,
+                         const CallOptions& options) {
+  const Location location = convert_location(path);
+  Result<std::string> bytes = session.call_contents(
+      [&](FileContents& contents) { return contents.read(location, offset, length, options); });
+  return bytes ? py::bytes{*bytes} : py::cast(std::move(bytes.error()));
+}
+
+py::object read_contents_to(const Session& session, int descriptor, py::handle path, std::uint64_t offset,
+                            std::uint64_t length, const CallOptions& options) {
+  const Location location = convert_location(path);
+  Result<std::uint64_t> count = session.call_contents([&](FileContents& contents) {
+    return contents.read_to(descriptor, location, offset, length, options);
+  });
+  return count ? py::int_{*count} : py::cast(std::move(count.error()));
+}
+
+/// `source` is the bytes or a descriptor.
+py::object publish_contents(const Session& session, py::handle path,
+                            std::variant<int, std::string_view> source, const PublishOptions& attributes,
+                            const CallOptions& options) {
+  const Location location = convert_location(path);
+  Result<InodeId> inode = session.call_contents([&](FileContents& contents) {
+    const int* descriptor = std::get_if<int>(&source);
+    return descriptor != nullptr
+               ? contents.publish_from(*descriptor, location, attributes, options)
+               : contents.publish(location, std::get<std::string_view>(source), attributes, options);
+  });
+  return inode ? py::int_{std::to_underlying(*inode)} : py::cast(std::move(inode.error()));
+}
+
+void define_publish_options(py::module_& module) {
+  py::class_<PublishOptions>{module, "PublishOptions"}.def(
+      py::init([](std::uint32_t mode, std::optional<std::uint32_t> uid, std::optional<std::uint32_t> gid,
+                  std::optional<std::int64_t> mtime_ns, const std::map<std::string, std::string>& xattrs,
+                  bool no_replace) {
+        PublishOptions options{mode, uid, gid, mtime_ns, {}, no_replace};
+        for (const auto& [name, value] : xattrs) options.xattrs.push_back({name, value});
+        return options;
+      }));
+}
+
 void define_file_lock(py::module_& module) {
   py::enum_<FileLockMode>{module, "FileLockMode"}
       .value("unlocked", FileLockMode::unlocked)
@@ -299,6 +341,9 @@ void define_session(py::module_& module) {
            })
       .def("set_file_lock", set_file_lock)
       .def("confirm_file_locks", confirm_file_locks)
+      .def("read", read_contents)
+      .def("read_to", read_contents_to)
+      .def("publish", publish_contents)
       .def("is_inherited", &Session::is_inherited)
       .def("close", &Session::close);
 }
@@ -312,5 +357,6 @@ PYBIND11_MODULE(_native, module) {  // NOLINT
   define_requests(module);
   define_stat_result(module);
   define_file_lock(module);
+  define_publish_options(module);
   define_session(module);
 }

@@ -78,9 +78,17 @@ bool wait_until_ready(const std::future<Value>& future) {
 
 }  // namespace
 
-Session::Session(const std::string& config_path, const SessionOptions& options)
-    : client_(std::make_shared<Client>(
-          get_or_throw(get_or_throw(Cluster::open(config_path)).open_session(options)))) {}
+Session::Session(const std::string& config_path, const SessionOptions& options) {
+  struct Parts {
+    explicit Parts(Client opened) : client(std::move(opened)) {}
+    Client client;
+    FileContents contents{client};
+  };
+  const auto parts =
+      std::make_shared<Parts>(get_or_throw(get_or_throw(Cluster::open(config_path)).open_session(options)));
+  client_ = {parts, &parts->client};
+  contents_ = &parts->contents;
+}
 
 Result<AnyReply> Session::execute(AnyRequest request, const CallOptions& options) const {
   const auto collector = std::make_shared<ResultCollector>(1);

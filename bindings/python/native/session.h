@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "common/net/process_lifetime.h"
+#include "fieldlock/file_contents.h"
 #include "fieldlock/file_locks.h"
+#include "finalization.h"
 
 namespace fieldlock::python {
 
@@ -30,6 +32,14 @@ class Session {
                                            const CallOptions& options) const;
   [[nodiscard]] Result<std::chrono::nanoseconds> confirm_file_locks(const FileLock& lock,
                                                                     const CallOptions& options) const;
+  /// Returns `call(FileContents&)`. No signal interrupts it.
+  [[nodiscard]] auto call_contents(auto call) const {
+    std::shared_ptr<Client> client = get_client();
+    FileContents& contents = *contents_;
+    const GilRelease without_gil;
+    const std::shared_ptr<Client> owner = std::move(client);
+    return call(contents);
+  }
   void close();
   [[nodiscard]] bool is_inherited() const { return fork_generation_ != get_fork_generation(); }
 
@@ -38,6 +48,7 @@ class Session {
   [[nodiscard]] std::shared_ptr<Client> get_client() const;
 
   std::shared_ptr<Client> client_;
+  FileContents* contents_ = nullptr;  ///< The owners of `client_` own it too.
   std::uint32_t fork_generation_ = get_fork_generation();
 };
 

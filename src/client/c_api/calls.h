@@ -7,6 +7,7 @@
 
 #include "fieldlock/client.h"
 #include "fieldlock/fieldlock.h"
+#include "fieldlock/file_contents.h"
 
 // NOLINTBEGIN(readability-identifier-naming)
 struct fieldlock_cluster {
@@ -14,6 +15,7 @@ struct fieldlock_cluster {
 };
 struct fieldlock_client {
   fieldlock::Client client;
+  fieldlock::FileContents contents{client};
 };
 struct fieldlock_pending {
   std::shared_ptr<fieldlock::PendingMutation> mutation;

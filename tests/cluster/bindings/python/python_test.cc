@@ -20,6 +20,14 @@ TEST(PythonTest, PackagePassesItsTests) {
   EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
 }
 
+TEST(PythonTest, PackagePassesItsTestsOfContents) {
+  const std::string test_directory = SOURCE_DIRECTORY "/bindings/python/store_tests";
+  const TestCluster cluster{{.store = TestStore::directory}};
+  const CommandResult result =
+      run_python(cluster, {"-m", "pytest", "-p", "no:cacheprovider", test_directory});
+  EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
+}
+
 TEST(PythonTest, ExamplePublishesFile) {
   const TestCluster cluster;
   const CommandResult result = run_python(

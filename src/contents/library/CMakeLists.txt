@@ -1,0 +1,1 @@
+add_component(content_library fieldlock_content_file)

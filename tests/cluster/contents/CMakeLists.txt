@@ -1,0 +1,2 @@
+add_test_suite(file_contents_test fieldlock_cluster_test_support fieldlock_c_api)
+add_dependencies(file_contents_test fieldlock)
