@@ -99,6 +99,8 @@ struct ClusterStatus {
   }
   /// Pairs of servers that reach each other only through other servers, with the lower id first.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> failed_links;
+  /// Why the content store keeps objects that no file needs, such as an incomplete backup.
+  std::vector<std::string> store_warnings;
 };
 
 /// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over

@@ -156,7 +156,8 @@ struct StatusResult {
   Membership membership;  ///< As in ClusterMap: version 0 may have no servers.
   std::string build_version;
   StorageStatus storage;
-  std::vector<ServerId> detoured_servers;  ///< Those that this server reaches only through others.
+  std::vector<ServerId> detoured_servers;   ///< Those that this server reaches only through others.
+  std::vector<std::string> store_warnings;  ///< Only from the leader of the root's shard.
 };
 
 /// Answered with StatusResult.

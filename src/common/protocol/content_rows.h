@@ -51,6 +51,10 @@ struct NamespaceIdentity {
   /// The tree was created by version 0.1, so it may have a data directory that `data_directory` omits.
   bool is_upgraded = false;
   bool is_restored = false;
+
+  [[nodiscard]] bool may_have_data_directory() const {
+    return is_upgraded || data_directory != DataDirectoryId{};
+  }
   bool operator==(const NamespaceIdentity&) const = default;
 };
 

@@ -7,6 +7,7 @@
 
 #include "common/base/one_of.h"
 #include "common/base/principal.h"
+#include "common/protocol/collection_calls.h"
 #include "common/protocol/content_calls.h"
 #include "common/protocol/file_calls.h"
 #include "common/protocol/file_lock_calls.h"
@@ -51,7 +52,8 @@ using ShardRequestBody =
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
                  ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
-                 ResolveRequest, DelegatedRename, ValidateRequest, ContributionChangesRead, FileCall>;
+                 ResolveRequest, DelegatedRename, ValidateRequest, ContributionChangesRead, FileCall,
+                 CollectionCall>;
 
 /// The authority may drop such a request at any wait, because nothing but its reply depends on it.
 template <class Request>
@@ -85,7 +87,8 @@ using ShardReplyBody =
     std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome,
                  ContributionReply, ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult,
-                 FileLockResult, DelegationResult, ReadDropped, ContributionChanges, FileResult>;
+                 FileLockResult, DelegationResult, ReadDropped, ContributionChanges, FileResult,
+                 CollectionResult>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -55,6 +55,9 @@ enum class WorkKind : std::uint8_t {
   dead_base = 'b',      ///< inode: DeadBaseRow
   dead_object = 'd',    ///< object: nothing; present while it has no live bytes
   nameless_file = 'n',  ///< inode: NamelessRow
+  /// These two hold what is dead or sparse, but pinned or inherited.
+  retained_base = 'p',
+  retained_object = 'r',
   sparse_object = 's',  ///< object: nothing; present once it has shrunk to less than half of its data
   trim = 't',           ///< inode: nothing; present with MapState::first_trimmed_chunk
 };
@@ -93,6 +96,10 @@ std::string make_work_key(WorkKind kind, const ObjectKey& object);
 /// Returns the chunk index. parse_inode_key returns the inode.
 std::uint64_t parse_chunk_key(std::string_view key);
 ObjectKey parse_object_key(std::string_view key);
+constexpr bool is_object_work(WorkKind kind) {
+  return kind == WorkKind::dead_object || kind == WorkKind::sparse_object ||
+         kind == WorkKind::retained_object;
+}
 inline WorkKind parse_work_kind(std::string_view key) { return static_cast<WorkKind>(key.at(1)); }
 inline InodeId parse_work_inode(std::string_view key) { return parse_inode_key(key.substr(1)); }
 inline ObjectKey parse_work_object(std::string_view key) { return parse_object_key(key.substr(1)); }

@@ -35,6 +35,7 @@ enum class RowKind : std::uint8_t {
   // A new authority reads all rows of the following kinds. Nothing reads them later.
   allocator = 'a',        ///< The first counter value that is not reserved.
   ended_term = 'b',       ///< transaction with only a coordinator: the latest Term whose prepares are refused
+  collection = 'c',       ///< See CollectionRowKind.
   decision = 'd',         ///< transaction: the participants of a commit that are not known to have applied it
   expired_epoch = 'e',    ///< The latest request epoch whose results were dropped.
   file_lock_lease = 'f',  ///< encoded client: see FileLockService
@@ -49,7 +50,7 @@ enum class RowKind : std::uint8_t {
   result_sources = 't',   ///< directory: std::vector<ResultSource>
   unreported = 'u',       ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "abdefghklmnprtu";
+inline constexpr std::string_view recovered_row_kinds = "abcdefghklmnprtu";
 
 struct InodeRow {
   /// A SizeGroup without its ContentState and RecoveryState.

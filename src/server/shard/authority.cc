@@ -270,6 +270,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
   } else if constexpr (OneOf<Request, FileCall>) {
     reply = (co_await entry.cancellation.run_interruptibly(files_.handle(requester.peer, std::move(request))))
                 .value_or(FileResult{Status::retry});
+  } else if constexpr (OneOf<Request, CollectionCall>) {
+    reply = CollectionResult{"this server does not collect objects"};
   } else if constexpr (OneOf<Request, FileLockCall>) {
     reply = co_await file_locks_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {

@@ -9,6 +9,7 @@
 #include "server/locking/file_lock_options.h"
 #include "server/namespace/placement_options.h"
 #include "server/namespace/result_options.h"
+#include "server/shard/collection/collection_options.h"
 #include "server/shard/contents/content_options.h"
 #include "server/totals/totals_options.h"
 #include "server/transaction/transaction_options.h"
@@ -59,6 +60,7 @@ struct AuthorityOptions {
   PlacementOptions placement;
   ResultOptions results;
   FileLockOptions file_locks;
+  CollectionOptions collection;
   TotalsOptions totals;
   TransactionOptions transactions;
   /// The contents of a removed inode are deleted when no mount has reported it open for this long.
