@@ -18,12 +18,13 @@ int run_mount_command(const MountArguments& arguments, const Invocation& invocat
   if (is_local_cluster(config)) avoid_server_cores();
   get_value_or_throw(mount::check_mount_point(arguments.mount_point));
   const Cluster cluster = invocation.open_cluster();
-  get_value_or_throw(
-      mount::run_mount(cluster, attach_data_directory(cluster, arguments.data_directory, invocation),
-                       {.mount_point = arguments.mount_point,
-                        .timeout = invocation.timeout_ms.transform([](std::uint32_t timeout_ms) {
-                          return std::chrono::milliseconds{timeout_ms};
-                        })}));
+  mount::MountOptions options{.mount_point = arguments.mount_point};
+  if (invocation.timeout_ms) options.timeout = std::chrono::milliseconds{*invocation.timeout_ms};
+  if (!arguments.data_directory.empty())
+    options.attach_data_directory = [&] {
+      return attach_data_directory(cluster, arguments.data_directory, invocation);
+    };
+  get_value_or_throw(mount::run_mount(cluster, options));
   return EXIT_SUCCESS;
 }
 
@@ -39,10 +40,9 @@ void add_mount_command(CommandLine& command_line) {
       run_mount_command, [&](const Command& command, MountArguments& arguments) {
         command.add_text("MOUNTPOINT", arguments.mount_point, "An existing directory");
         command.add_config_option(command_line.get_invocation());
-        command
-            .add_text("--data-directory", arguments.data_directory,
-                      "Directory of the file contents, which all mounts of the cluster share")
-            ->required();
+        command.add_text(
+            "--data-directory", arguments.data_directory,
+            "For a cluster without a content store: the directory of contents that all mounts share");
         command.add_count("--timeout-ms", command_line.get_invocation().timeout_ms,
                           "Timeout of each call (default: 30000, and none for reads, writes and locks)");
       });

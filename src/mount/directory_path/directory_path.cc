@@ -80,8 +80,7 @@ void DirectoryPath::prepare_status(const Request& request, const Attributes& att
   if (!is_lookup) report_size(request, inode, status.st_size);
 }
 
-void DirectoryPath::record_entry(const Request& request, const EntryName& name,
-                                 const fuse_entry_param& entry) {
+void DirectoryPath::record_entry(const Request& request, const EntryName& name, fuse_entry_param& entry) {
   record_sqlite_name(request, InodeId{entry.ino}, name);
   if (S_ISREG(entry.attr.st_mode)) report_size(request, InodeId{entry.ino}, entry.attr.st_size);
 }

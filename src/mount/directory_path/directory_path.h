@@ -41,10 +41,11 @@ struct DirectoryPath final : ContentPath {
   struct statvfs read_usage(const Request& /*request*/) override { return store.get_usage(); }
   bool is_in_use(InodeId inode) override { return open_files.find_file(inode) != nullptr; }
   bool is_open_for_writing(InodeId inode) override { return open_files.is_open_for_writing(inode); }
+  void prepare_mknod(Create& /*call*/) override {}
   Attributes include_local_changes(const Request& request, const Attributes& attributes) override;
   void prepare_status(const Request& request, const Attributes& attributes, bool is_lookup,
                       struct stat& status) override;
-  void record_entry(const Request& request, const EntryName& name, const fuse_entry_param& entry) override;
+  void record_entry(const Request& request, const EntryName& name, fuse_entry_param& entry) override;
   void serve_getattr(const Request& request, InodeId inode, const fuse_file_info* info) override;
   void serve_setattr(const Request& request, InodeId inode, AttributeChange change,
                      const fuse_file_info* info) override;
@@ -56,6 +57,7 @@ struct DirectoryPath final : ContentPath {
   bool is_writable(std::uint64_t handle) override { return file_handles.get_handle(handle).mode.is_writable; }
   void publish_writes(const Request& request, InodeId inode, std::uint64_t handle) override;
   void refresh_contents(const Request& request, const FileLock& lock, std::uint64_t handle) override;
+  bool has_lock_fences() const override { return false; }
   std::optional<std::vector<Xattr>> read_final_xattrs(InodeId inode) override;
   std::optional<std::string> find_mount_xattr(std::string_view name) override;
   void run_removal(const Request& request, const EntryName& name, absl::FunctionRef<void()> change) override;

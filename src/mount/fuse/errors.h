@@ -23,9 +23,11 @@ inline auto check_call(auto return_value) {
   return return_value;
 }
 
+/// A mutation that its lock fence has refused gives EIO, like a write under a lost lock.
 template <class Value>
 Value check_result(Result<Value> result) {
-  if (!result) throw_errno(get_errno(result.error().status));
+  if (!result)
+    throw_errno(result.error().status == Status::no_locks ? EIO : get_errno(result.error().status));
   return std::move(*result);
 }
 

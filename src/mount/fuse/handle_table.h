@@ -30,6 +30,12 @@ class HandleTable {
     return std::move(handles_.extract(id).mapped());
   }
 
+  void clear_handles() {
+    decltype(handles_) handles;
+    const std::scoped_lock lock{mutex_};
+    handles.swap(handles_);
+  }
+
  private:
   std::mutex mutex_;
   std::unordered_map<std::uint64_t, std::unique_ptr<Handle>> handles_;

@@ -21,9 +21,9 @@ namespace fieldlock::mount {
 namespace {
 
 /// Returns the device of `path` if that is a root. It sends no request for `path` itself.
-std::optional<dev_t> find_root_device(const char* path) {
+std::optional<dev_t> find_root_device(const char* path, int directory = AT_FDCWD) {
   struct statx status{};
-  if (::statx(AT_FDCWD, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
+  if (::statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
       InodeId{status.stx_ino} != root_inode)
     return std::nullopt;
   return makedev(status.stx_dev_major, status.stx_dev_minor);
@@ -34,7 +34,10 @@ std::optional<dev_t> find_root_device(const char* path) {
 void MountLocator::record_device() { device_ = find_root_device(mount_point_.c_str()).value_or(0); }
 
 bool MountLocator::isolate_thread(const Credentials& credentials) const {
-  if (!isolate_descriptors() || ::unshare(CLONE_FS) != 0 || !enter_root()) return false;
+  const auto enter_root = [&](const char* path) {
+    return find_root_device(path) == device_ && ::chdir(path) == 0 && find_root_device("") == device_;
+  };
+  if (!isolate_descriptors() || ::unshare(CLONE_FS) != 0 || !try_root_paths(enter_root)) return false;
   if (::geteuid() != 0 || credentials.uid == 0) return true;
   ::setfsgid(credentials.gid);
   ::setfsuid(credentials.uid);
@@ -43,17 +46,22 @@ bool MountLocator::isolate_thread(const Credentials& credentials) const {
                    credentials.supplementary_gids.data()) == 0;
 }
 
-bool MountLocator::try_enter_root(const char* path) const {
-  return find_root_device(path) == device_ && ::chdir(path) == 0 && find_root_device("") == device_;
+Descriptor MountLocator::open_root() const {
+  Descriptor root;
+  const bool is_found = try_root_paths([&](const char* path) {
+    root = Descriptor{::open(path, O_PATH | O_CLOEXEC)};
+    return root.is_open() && find_root_device("", root.get()) == device_;
+  });
+  return is_found ? std::move(root) : Descriptor{};
 }
 
-bool MountLocator::enter_root() const {
-  if (try_enter_root(mount_point_.c_str())) return true;
+bool MountLocator::try_root_paths(absl::FunctionRef<bool(const char*)> try_path) const {
+  if (try_path(mount_point_.c_str())) return true;
   const std::unique_ptr<FILE, int (*)(FILE*)> table{::setmntent("/proc/self/mounts", "re"), ::endmntent};
   std::vector<char> buffer(8 * PATH_MAX);  // An escaped byte takes four.
   for (mntent entry{}; table && ::getmntent_r(table.get(), &entry, buffer.data(),
                                               static_cast<int>(buffer.size())) != nullptr;) {
-    if (std::string_view{entry.mnt_type} == "fuse.fieldlock" && try_enter_root(entry.mnt_dir)) return true;
+    if (std::string_view{entry.mnt_type} == "fuse.fieldlock" && try_path(entry.mnt_dir)) return true;
   }
   return false;
 }

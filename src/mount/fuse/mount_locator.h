@@ -2,9 +2,11 @@
 
 #include <sys/types.h>
 
+#include <absl/functional/function_ref.h>
 #include <filesystem>
 #include <utility>
 
+#include "common/net/descriptor.h"
 #include "fieldlock/types.h"
 
 namespace fieldlock::mount {
@@ -21,10 +23,12 @@ class MountLocator {
   [[nodiscard]] dev_t get_device() const { return device_; }
   /// Gives this thread its own descriptors, `credentials`, and the mount's root as its own working directory.
   [[nodiscard]] bool isolate_thread(const Credentials& credentials) const;
+  /// Returns an O_PATH descriptor, which is closed if no path leads to the root.
+  [[nodiscard]] Descriptor open_root() const;
 
  private:
-  [[nodiscard]] bool try_enter_root(const char* path) const;
-  [[nodiscard]] bool enter_root() const;
+  /// Calls `try_path` with each path that may lead to the root, until it returns true.
+  [[nodiscard]] bool try_root_paths(absl::FunctionRef<bool(const char*)> try_path) const;
 
   std::filesystem::path mount_point_;
   dev_t device_ = 0;

@@ -22,11 +22,6 @@ thread_local const std::function<TimePoint()>* current_confirm_lease = nullptr;
 std::atomic<TimePoint> max_deadline =
     TimePoint::max();  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
-/// Needs a DeadlineScope.
-bool is_request_cancelled() {
-  return BootClock::now() >= max_deadline.load() || has_fatal_signal(current_deadline->caller_thread_id);
-}
-
 /// Needs both scopes. If the lease cannot be confirmed, the status is `retry` or `unknown` as at a timeout.
 Result<AnyReply> execute_within_lease(Client& client, const AnyRequest& request, CallOptions options) {
   RequestLoop::prepare_to_block();
@@ -73,11 +68,15 @@ void extend_deadline(Duration duration) {
 
 void limit_all_deadlines(TimePoint time) { max_deadline = time; }
 
+bool is_caller_cancelled(pid_t thread_id) {
+  return BootClock::now() >= max_deadline.load() || has_fatal_signal(thread_id);
+}
+
 bool has_request_deadline() { return current_deadline != nullptr; }
 
 bool is_request_ending() {
-  return current_deadline != nullptr &&
-         (BootClock::now() >= current_deadline->time || is_request_cancelled());
+  return current_deadline != nullptr && (BootClock::now() >= current_deadline->time ||
+                                         is_caller_cancelled(current_deadline->caller_thread_id));
 }
 
 bool poll_until_deadline(const std::function<bool(Duration)>& try_wait) {
@@ -119,7 +118,8 @@ Result<AnyReply> execute_until_deadline(Client& client, AnyRequest request, Call
   if (future.wait_for(0s) != std::future_status::ready) RequestLoop::prepare_to_block();
   // The client enforces the deadline, because only it can tell `retry` from `unknown`.
   while (future.wait_for(signal_poll_interval) != std::future_status::ready) {
-    if (is_request_cancelled()) return std::unexpected(Error{.status = Status::unknown});
+    if (is_caller_cancelled(current_deadline->caller_thread_id))
+      return std::unexpected(Error{.status = Status::unknown});
   }
   return future.get();
 }

@@ -61,6 +61,8 @@ class LeaseScope {
 void extend_deadline(Duration duration);
 /// For the mount's end: no wait within a DeadlineScope lasts beyond `time`.
 void limit_all_deadlines(TimePoint time);
+/// Returns whether that time has passed, or a signal will kill the thread.
+[[nodiscard]] bool is_caller_cancelled(pid_t thread_id);
 /// Returns whether this thread is within a DeadlineScope.
 [[nodiscard]] bool has_request_deadline();
 /// Returns whether the deadline has passed or the caller was killed.

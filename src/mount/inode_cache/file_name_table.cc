@@ -8,7 +8,7 @@ namespace fieldlock::mount {
 void FileNameTable::add_reference(InodeId file, const EntryName& name, TimePoint request_time) {
   const std::scoped_lock lock{mutex_};
   ++entries_[file].reference_count;
-  set_file(name, file, request_time);
+  if (!name.name.empty()) set_file(name, file, request_time);
 }
 
 void FileNameTable::remove_references(InodeId file, std::uint64_t reference_count) {

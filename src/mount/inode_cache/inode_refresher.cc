@@ -1,17 +1,14 @@
 #include "mount/inode_cache/inode_refresher.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <iterator>
 #include <thread>
 #include <tuple>
@@ -19,34 +16,13 @@
 
 #include "common/json/terminal_escape.h"
 #include "mount/caller/caller_state.h"
-#include "mount/caller/proc_directory.h"
 #include "mount/fuse/errors.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/fuse/request_wait.h"
+#include "mount/inode_cache/inode_descriptors.h"
 
 namespace fieldlock::mount {
 namespace {
-
-/// A struct file_handle as fuse_encode_fh fills it.
-struct NodeHandle {
-  unsigned byte_count = 3 * sizeof(std::uint32_t);
-  int type = 0x81;
-  std::array<std::uint32_t, 3> words{};  ///< The halves of the node id, and the generation.
-};
-
-/// The working directory must be on the mount.
-int open_node(InodeId inode) {
-  const std::uint64_t node_id = std::to_underlying(inode);
-  NodeHandle handle{
-      .words = {static_cast<std::uint32_t>(node_id >> 32U), static_cast<std::uint32_t>(node_id)}};
-  return ::open_by_handle_at(AT_FDCWD, reinterpret_cast<file_handle*>(&handle), O_PATH | O_CLOEXEC);
-}
-
-/// For a thread with its own descriptor table. ThreadSanitizer would take a call of close for a race with the
-/// other threads' descriptor of the same number. It preserves errno.
-void close_descriptor(int descriptor) {
-  if (descriptor >= 0) ::syscall(SYS_close, descriptor);
-}
 
 /// Enters no other mount. It takes one name at a time, because `path` may exceed PATH_MAX.
 int open_cached_path(int directory, const CachedPath& path) {
@@ -66,35 +42,8 @@ int read_status(int descriptor, int flags, struct statx& status) {
   return ::statx(descriptor, "", AT_EMPTY_PATH | flags, STATX_SIZE, &status) == 0 ? 0 : errno;
 }
 
-/// It sends no request to any file system.
-bool is_inode(int directory, const char* name, dev_t device, InodeId inode) {
-  struct statx status{};
-  return ::statx(directory, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
-         InodeId{status.stx_ino} == inode && makedev(status.stx_dev_major, status.stx_dev_minor) == device;
-}
-
-/// Reopens one of the descriptors of `thread_id` that refers to `inode` on `device`. Returns -1 if it cannot.
-int open_thread_descriptor(pid_t thread_id, dev_t device, InodeId inode) {
-  if (thread_id == 0 || !isolate_descriptors()) return -1;
-  const auto open_name = [](int parent, const char* name, int flags) {
-    return static_cast<int>(::syscall(SYS_openat, parent, name, flags | O_CLOEXEC));
-  };
-  const int directory =
-      open_name(AT_FDCWD, fmt::format("{}/{}/fd", get_proc_directory(), thread_id).c_str(), O_DIRECTORY);
-  const absl::Cleanup cleanup{[&] { close_descriptor(directory); }};
-  alignas(dirent64) std::array<char, 4096> buffer{};
-  for (ssize_t byte_count = 0; (byte_count = ::getdents64(directory, buffer.data(), buffer.size())) > 0;) {
-    for (ssize_t offset = 0; offset < byte_count;) {
-      const auto& entry = *reinterpret_cast<const dirent64*>(&buffer.at(offset));
-      offset += entry.d_reclen;
-      if (!is_inode(directory, &entry.d_name[0], device, inode)) continue;
-      // The process may have replaced that descriptor since.
-      const int node = open_name(directory, &entry.d_name[0], O_PATH);
-      if (is_inode(node, "", device, inode)) return node;
-      close_descriptor(node);
-    }
-  }
-  return -1;
+int open_isolated_descriptor(pid_t thread_id, dev_t device, InodeId inode) {
+  return isolate_descriptors() ? open_thread_descriptor(thread_id, device, inode) : -1;
 }
 
 int send_setattr(int descriptor) {
@@ -252,12 +201,12 @@ void InodeRefresher::wait_for_refreshes(InodeId inode, bool Refresh::* is_select
 int InodeRefresher::open_inode(State& state, const Refresh& refresh, dev_t device) {
   if (!state.lacks_capability) {
     // After ESTALE, the kernel has no inode to correct.
-    const int node = open_node(refresh.inode);
+    const int node = open_node(refresh.inode, O_PATH | O_CLOEXEC);
     if (node >= 0 || (errno != EPERM && errno != ENOSYS)) return node;
     state.lacks_capability = true;
   }
   // A name that has lost its dentry needs its directory's lock, whose holder may wait for the caller.
-  if (const int node = open_thread_descriptor(refresh.caller_thread_id, device, refresh.inode); node >= 0)
+  if (const int node = open_isolated_descriptor(refresh.caller_thread_id, device, refresh.inode); node >= 0)
     return node;
   for (const CachedPath& path : refresh.paths) {
     const int node = open_cached_path(AT_FDCWD, path);
@@ -282,7 +231,7 @@ int InodeRefresher::run_action(State& state, const MountLocator& locator, const 
   if (!has_root && is_timeout(errno)) return errno;
   const int node =
       has_root ? open_inode(state, refresh, locator.get_device())
-               : open_thread_descriptor(refresh.caller_thread_id, locator.get_device(), refresh.inode);
+               : open_isolated_descriptor(refresh.caller_thread_id, locator.get_device(), refresh.inode);
   const int error_number = has_root ? errno : ENOENT;
   if (has_root) std::ignore = ::chdir("/");
   if (node < 0) {

@@ -49,6 +49,14 @@ void NodeTable::add_reference(Node node) {
   }
 }
 
+bool NodeTable::repeat_reference(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::scoped_lock lock{stripe.mutex};
+  const auto position = stripe.entries.find(inode);
+  if (position != stripe.entries.end()) ++position->second.reference_count;
+  return position != stripe.entries.end();
+}
+
 void NodeTable::remove_references(InodeId inode, std::uint64_t reference_count) {
   std::shared_ptr<void> content_state;  // Its destructor may block, so it follows the lock's.
   Stripe& stripe = get_stripe(inode);

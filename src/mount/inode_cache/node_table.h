@@ -36,6 +36,8 @@ class NodeTable {
  public:
   /// Counts one reference of the kernel.
   void add_reference(Node node);
+  /// The same for a known inode. Returns false for any other.
+  [[nodiscard]] bool repeat_reference(InodeId inode);
   void remove_references(InodeId inode, std::uint64_t reference_count);
 
   /// Returns the device number.

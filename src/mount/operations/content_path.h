@@ -46,14 +46,16 @@ class ContentPath {
 
   [[nodiscard]] virtual bool is_in_use(InodeId inode) = 0;
   [[nodiscard]] virtual bool is_open_for_writing(InodeId inode) = 0;
+  /// Completes the call for a regular file that is created without a handle.
+  virtual void prepare_mknod(Create& call) = 0;
   /// For a lookup or a link, which has read `attributes` of any type. Adds this mount's unpublished writes.
   [[nodiscard]] virtual Attributes include_local_changes(const Request& request,
                                                          const Attributes& attributes) = 0;
   /// Precedes the reply to a lookup or a getattr, and may change the size and the block count in `status`.
   virtual void prepare_status(const Request& request, const Attributes& attributes, bool is_lookup,
                               struct stat& status) = 0;
-  /// Precedes a reply with `entry`, of any type, once that has a node.
-  virtual void record_entry(const Request& request, const EntryName& name, const fuse_entry_param& entry) = 0;
+  /// Precedes a reply with `entry`, of any type, once that has a node. It may change the size.
+  virtual void record_entry(const Request& request, const EntryName& name, fuse_entry_param& entry) = 0;
   // These two reply. `info` is null for a call without a descriptor.
   virtual void serve_getattr(const Request& request, InodeId inode, const fuse_file_info* info) = 0;
   virtual void serve_setattr(const Request& request, InodeId inode, AttributeChange change,
@@ -73,6 +75,8 @@ class ContentPath {
   virtual void publish_writes(const Request& request, InodeId inode, std::uint64_t handle) = 0;
   /// Follows the acquisition of `lock`, and makes the writes of other mounts visible.
   virtual void refresh_contents(const Request& request, const FileLock& lock, std::uint64_t handle) = 0;
+  /// Returns whether the mutations of a process carry the fences of its file locks.
+  [[nodiscard]] virtual bool has_lock_fences() const = 0;
 
   // --- Only a data directory needs the rest, for its removal records and its rules for SQLite.
 

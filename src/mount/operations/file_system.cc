@@ -19,7 +19,6 @@ static_assert(std::to_underlying(root_inode) == FUSE_ROOT_ID);
 
 /// With fewer creates in flight, a mount keeps to one connection. Each directory has one at most.
 constexpr std::size_t min_spread_create_count = 6;
-constexpr std::uint64_t sector_bytes = 512;
 /// Programs size their buffers by st_blksize, and each write is a request.
 constexpr blksize_t preferred_io_bytes = 128 * 1024;
 
@@ -41,6 +40,11 @@ bool has_only_one_uid() {
 
 }  // namespace
 
+blkcnt_t count_sectors(std::uint64_t byte_count) {
+  constexpr std::uint64_t sector_bytes = 512;
+  return static_cast<blkcnt_t>((byte_count + sector_bytes - 1) / sector_bytes);
+}
+
 struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number) {
   struct stat status{};
   status.st_rdev = device_number;
@@ -53,7 +57,7 @@ struct stat convert_attributes(const Attributes& attributes, std::uint64_t devic
   status.st_ctim = convert_time(attributes.get_ctime_ns());
   if (const auto& group = attributes.size) {
     status.st_size = static_cast<off_t>(group->size);
-    status.st_blocks = static_cast<blkcnt_t>((group->size + sector_bytes - 1) / sector_bytes);
+    status.st_blocks = count_sectors(group->size);
     status.st_mtim = convert_time(group->mtime_ns);
     status.st_atim = convert_time(group->atime_ns);
   }
@@ -120,6 +124,8 @@ CallOptions Request::get_unchecked_options() const {
 
 CallOptions Request::get_caller_options() const {
   CallOptions options = get_unchecked_options();
+  for (const LockOwners::Owner& owner : file_system.lock_owners.list_fenced_owners(deadline.caller_thread_id))
+    options.lock_fences.push_back(*owner.fence);
   if (is_root(options.credentials)) return options;
   auto& gids = options.credentials.supplementary_gids;
   gids = read_supplementary_gids(deadline.caller_thread_id);

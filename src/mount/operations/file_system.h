@@ -137,7 +137,7 @@ struct Request {
   /// For work on behalf of all users of a file, such as a writeback. The kernel can name the thread that has
   /// triggered it, whose signals and earlier waits must not end it.
   [[nodiscard]] RequestDeadline get_shared_deadline() const { return {start_time + get_timeout()}; }
-  /// Has the caller's uid, gid and supplementary gids.
+  /// Has the caller's uid, gid and supplementary gids, and the fences of its process's file locks.
   [[nodiscard]] CallOptions get_caller_options() const;
   /// For calls that check no permission. It saves reading the supplementary gids from /proc.
   [[nodiscard]] CallOptions get_unchecked_options() const;
@@ -226,6 +226,8 @@ struct Request {
   void reply_changed_attributes(const Attributes& attributes) const;
 };
 
+/// Returns the value of `st_blocks`.
+[[nodiscard]] blkcnt_t count_sectors(std::uint64_t byte_count);
 [[nodiscard]] struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number);
 /// Returns the xattrs that the certificate permits to read, sorted by name.
 [[nodiscard]] Result<std::vector<Xattr>> read_all_xattrs(const Request& request,
@@ -233,6 +235,9 @@ struct Request {
 /// If the caller is repeating a deferred rename, waits for the clients that delayed it.
 void wait_for_deferred_rename(const Request& request);
 
+/// Must precede a reply with `attributes`, which were read before. With `is_applied`, the kernel must not
+/// discard it. See PendingUnlinks.
+void preserve_link_count(const Request& request, Attributes& attributes, bool is_applied);
 /// Replies to a getattr of a regular file.
 void reply_with_file_attributes(const Request& request, Attributes attributes);
 /// Replies to a getattr with the result of a stat. A removed inode continues as an orphan.

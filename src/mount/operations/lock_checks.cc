@@ -1,5 +1,6 @@
 #include "mount/operations/lock_checks.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "mount/caller/caller_state.h"
@@ -14,6 +15,10 @@ std::optional<Value> wait_for_confirmation(Start start) {
   if (result) return *result;
   if (has_status(result, Status::no_locks)) return std::nullopt;
   throw_errno(has_status(result, Status::lock_lost) ? EIO : EAGAIN);
+}
+
+void add_fence(std::vector<LockFence>& fences, const LockOwners::Owner& owner) {
+  if (owner.fence && std::ranges::count(fences, *owner.fence) == 0) fences.push_back(*owner.fence);
 }
 
 }  // namespace
@@ -85,6 +90,39 @@ std::optional<FileLockFence> confirm_fence(const Request& request, const LockOwn
 void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info) {
   check_owners(request, inode, info,
                [&](const LockOwners::Owner& owner) { return confirm_locks(request, owner); });
+}
+
+void update_fence(const Request& request, const FileLock& lock) {
+  if (!request.file_system.contents->has_lock_fences()) return;
+  RequestLoop::prepare_to_block();
+  const Result<LockFence> fence = get_locks(request).get_lock_fence(lock);
+  if (fence || has_status(fence, Status::no_locks)) {
+    request.file_system.lock_owners.set_fence(lock, fence ? std::optional{*fence} : std::nullopt);
+  } else if (lock.mode != FileLockMode::unlocked) {
+    throw_errno(EIO);
+  }
+}
+
+std::vector<LockFence> confirm_write_fences(const Request& request, InodeId inode,
+                                            const fuse_file_info& info) {
+  std::vector<LockFence> fences;
+  const auto confirm_owner = [&](const LockOwners::Owner& owner) {
+    const bool holds_lock = confirm_locks(request, owner);
+    if (holds_lock) add_fence(fences, owner);
+    return holds_lock;
+  };
+  check_owners(request, inode, info, confirm_owner);
+  std::ranges::for_each(request.file_system.lock_owners.list_fenced_owners(request.deadline.caller_thread_id),
+                        confirm_owner);
+  return fences;
+}
+
+std::vector<LockFence> list_writeback_fences(const Request& request, InodeId inode) {
+  std::vector<LockFence> fences;
+  for (const LockOwners::Owner& owner : request.file_system.lock_owners.list_owners(inode)) {
+    if (owner.error_count) add_fence(fences, owner);
+  }
+  return fences;
 }
 
 }  // namespace fieldlock::mount

@@ -8,6 +8,7 @@
 #include <future>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "fieldlock/file_locks.h"
 #include "mount/operations/file_system.h"
@@ -49,6 +50,15 @@ void check_owners(const Request& request, InodeId inode, const fuse_file_info& i
                   absl::FunctionRef<bool(const LockOwners::Owner&)> check_owner);
 /// Confirms the locks of those owners.
 void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
+
+/// Follows a change of the locks of the owner of `lock`. It sends no message.
+void update_fence(const Request& request, const FileLock& lock);
+/// Precedes a change of contents. Like check_file_locks, but it also confirms the calling process's locks of
+/// other files. Returns the fences of all those.
+[[nodiscard]] std::vector<LockFence> confirm_write_fences(const Request& request, InodeId inode,
+                                                          const fuse_file_info& info);
+/// Returns the fences of the owners under which `inode` may be written. It confirms none, and never waits.
+[[nodiscard]] std::vector<LockFence> list_writeback_fences(const Request& request, InodeId inode);
 
 /// Releases all locks of the owner of `lock` on its file. They then count as lost.
 void revoke_locks(const Request& request, const FileLock& lock);

@@ -45,6 +45,7 @@ void record_acquisition(const Request& request, const FileLock& lock, std::uint6
   // A close by another thread may have removed the owner during the wait.
   owners.add_owner(lock, handle);
   try {
+    update_fence(request, lock);
     contents.refresh_contents(request, lock, handle);
   } catch (const std::system_error&) {
     revoke_locks(request, lock);
@@ -78,6 +79,7 @@ void finish_call(const Request& request, const LockCall& call, Status status) {
     request.file_system.lock_owners.set_confirmed_end_time(call.lock, TimePoint::min());
   LockOutcome outcome{status, call.has_lost_writes};
   request.file_system.contents->adjust_lock_outcome(request, call.lock, outcome);
+  if (is_unlock && request.file_system.lock_owners.has_owner(call.lock)) update_fence(request, call.lock);
   // An unlock that timed out is still sent, before any later lock.
   if (outcome.status == Status::ok || (is_unlock && status == Status::unknown)) {
     if (!is_unlock) record_acquisition(request, call.lock, call.handle);

@@ -1,6 +1,9 @@
 #include "mount/operations/lock_owners.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "mount/caller/caller_state.h"
 
 namespace fieldlock::mount {
 
@@ -10,14 +13,16 @@ void LockOwners::add_owner(const FileLock& lock, std::uint64_t handle) {
   owner.unlock = {
       .inode = lock.inode, .mode = FileLockMode::unlocked, .kind = lock.kind, .owner = lock.owner};
   owner.handles.insert(handle);
+  const std::optional<LockFence> fence = owner.fence;
+  replace_fence(owner, std::nullopt);
   owner.process_id = static_cast<pid_t>(lock.pid);
+  replace_fence(owner, fence);
   is_empty_ = false;
 }
 
 void LockOwners::remove_owner(const FileLock& lock) {
   const std::scoped_lock guard{mutex_};
-  owners_.erase(get_key(lock));
-  is_empty_ = owners_.empty();
+  if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end()) erase_owner(owner);
 }
 
 bool LockOwners::has_owner(const FileLock& lock) {
@@ -32,8 +37,51 @@ void LockOwners::remove_handle(const FileLock& lock, std::uint64_t handle,
   if (owner == owners_.end() || owner->second.handles.erase(handle) == 0 || !owner->second.handles.empty())
     return;
   unlock();
+  erase_owner(owner);
+}
+
+void LockOwners::erase_owner(std::map<Key, Owner>::iterator owner) {
+  replace_fence(owner->second, std::nullopt);
   owners_.erase(owner);
   is_empty_ = owners_.empty();
+}
+
+void LockOwners::replace_fence(Owner& owner, std::optional<LockFence> fence) {
+  if (owner.fence) {
+    auto& keys_by_fence = fenced_owners_.at(owner.process_id);
+    std::set<Key>& keys = keys_by_fence.at(*owner.fence);
+    keys.erase(get_key(owner.unlock));
+    if (keys.empty()) keys_by_fence.erase(*owner.fence);
+    if (keys_by_fence.empty()) fenced_owners_.erase(owner.process_id);
+  }
+  owner.fence = fence;
+  if (fence) fenced_owners_[owner.process_id][*fence].insert(get_key(owner.unlock));
+}
+
+void LockOwners::set_fence(const FileLock& lock, std::optional<LockFence> fence) {
+  visit_owner(lock, [&](Owner& owner) { replace_fence(owner, fence); });
+}
+
+auto LockOwners::list_fenced_owners(pid_t thread_id) -> std::vector<Owner> {
+  // A test of one process costs a system call, and reading a thread's process from /proc about as much as
+  // this many.
+  constexpr std::size_t max_tested_process_count = 32;
+  std::vector<Owner> owners;
+  if (is_empty_ || thread_id == 0) return owners;
+  std::unique_lock guard{mutex_};
+  auto process = fenced_owners_.find(thread_id);
+  if (process == fenced_owners_.end() && fenced_owners_.size() <= max_tested_process_count) {
+    process = std::ranges::find_if(fenced_owners_,
+                                   [&](const auto& item) { return is_thread_of(item.first, thread_id); });
+  } else if (process == fenced_owners_.end()) {
+    guard.unlock();
+    const pid_t process_id = read_process_id(thread_id);
+    guard.lock();
+    process = fenced_owners_.find(process_id);
+  }
+  if (process == fenced_owners_.end()) return owners;
+  for (const auto& [fence, keys] : process->second) owners.push_back(owners_.at(*keys.begin()));
+  return owners;
 }
 
 void LockOwners::record_acquisition(const FileLock& lock, std::optional<std::uint64_t> error_count) {

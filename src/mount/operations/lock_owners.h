@@ -37,8 +37,9 @@ class LockOwners {
     /// one.
     std::optional<std::uint64_t> error_count;
     bool has_acquired = false;
-    bool has_lost_locks = false;  ///< This mount has released them without the owner's request.
-    std::any content_state;       ///< What the ContentPath keeps for this owner.
+    bool has_lost_locks = false;     ///< This mount has released them without the owner's request.
+    std::optional<LockFence> fence;  ///< While it holds or has lost a lock, if mutations carry fences.
+    std::any content_state;          ///< What the ContentPath keeps for this owner.
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -60,19 +61,28 @@ class LockOwners {
   [[nodiscard]] bool is_release_expected(const FileLock& lock, std::uint64_t handle);
   /// Runs `action` under the lock of this table, if the owner exists.
   void visit_owner(const FileLock& lock, absl::FunctionRef<void(Owner&)> action);
+  void set_fence(const FileLock& lock, std::optional<LockFence> fence);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
   /// Returns the owners on any file for which `is_selected`, which runs under the lock of this table.
   [[nodiscard]] std::vector<Owner> select_owners(absl::FunctionRef<bool(const Owner&)> is_selected);
+  /// Returns an owner for each distinct fence of the process of `thread_id`.
+  [[nodiscard]] std::vector<Owner> list_fenced_owners(pid_t thread_id);
 
  private:
   using Key = std::tuple<InodeId, FileLockKind, std::uint64_t>;
 
   [[nodiscard]] static Key get_key(const FileLock& lock) { return {lock.inode, lock.kind, lock.owner}; }
 
+  // These two need `mutex_`.
+  void replace_fence(Owner& owner, std::optional<LockFence> fence);
+  void erase_owner(std::map<Key, Owner>::iterator owner);
+
   std::mutex mutex_;
   std::map<Key, Owner> owners_;
+  /// The owners with a fence, by their process.
+  std::map<pid_t, std::map<LockFence, std::set<Key>>> fenced_owners_;
   std::atomic<bool> is_empty_ = true;
 };
 

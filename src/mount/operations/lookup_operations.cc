@@ -70,18 +70,6 @@ bool needs_move_in_repeated_rename(const Request& request, const EntryName& name
   return !has_same_parent && is_in_rename_lookup(thread_id);
 }
 
-/// Must precede a reply with `attributes`, which were read before. See PendingUnlinks.
-void preserve_link_count(const Request& request, Attributes& attributes) {
-  if (!request.file_system.pending_unlinks.check_pending(attributes.inode, request.deadline.caller_thread_id))
-    return;
-  if (!request.is_from_refresher()) {
-    // The kernel then discards the reply, but a stat still reports it.
-    request.file_system.invalidate_pages(attributes.inode, /*offset=*/-1, 0);
-  } else if (attributes.link->link_count != 0) {
-    ++attributes.link->link_count;
-  }
-}
-
 void reply_with_inode(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
   FileSystem& file_system = request.file_system;
   const InodeId inode = reply->attributes.inode;
@@ -104,7 +92,7 @@ void reply_with_inode(const Request& request, const EntryName& name, const Resul
       if (xattrs) node.xattrs = std::move(*xattrs);
     }
   }
-  preserve_link_count(request, node.attributes);
+  preserve_link_count(request, node.attributes, request.is_from_refresher());
   const fuse_entry_param entry = request.make_entry(name, node);
   try {
     // A walk to a name that the kernel has not cached waits for this lookup. A permission check asks again.
@@ -308,7 +296,7 @@ void look_up_cached_name(const Request& request, const EntryName& name) {
   try {
     Node node{file_system.contents->include_local_changes(request, check_result(reply).attributes),
               reply->device_number};
-    preserve_link_count(request, node.attributes);
+    preserve_link_count(request, node.attributes, request.is_from_refresher());
     const fuse_entry_param entry = request.make_entry(name, node);
     if (node.attributes.type == FileType::directory) file_system.directories.add_reference(inode, name);
     fuse_reply_entry(request.handle, &entry);
@@ -448,12 +436,23 @@ void handle_forget(const Request& request, fuse_ino_t inode, std::uint64_t refer
 
 }  // namespace
 
+void preserve_link_count(const Request& request, Attributes& attributes, bool is_applied) {
+  if (!request.file_system.pending_unlinks.check_pending(attributes.inode, request.deadline.caller_thread_id))
+    return;
+  if (!is_applied) {
+    // The kernel then discards the reply, but a stat still reports it.
+    request.file_system.invalidate_pages(attributes.inode, /*offset=*/-1, 0);
+  } else if (attributes.link->link_count != 0) {
+    ++attributes.link->link_count;
+  }
+}
+
 // On Linux 7.3, a stat whose reply precedes the end of a truncation's setattr can get the old size with the
 // new mtime. Other clients may have seen the new size by then.
 void reply_with_file_attributes(const Request& request, Attributes attributes) {
   if (const auto reply = request.find_forced_reply(attributes.inode); reply && reply->is_truncation())
     reply->wait_until_applied(request.deadline.caller_thread_id);
-  preserve_link_count(request, attributes);
+  preserve_link_count(request, attributes, request.is_from_refresher());
   request.reply_attributes(attributes);
 }
 

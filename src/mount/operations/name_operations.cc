@@ -51,8 +51,9 @@ void retain_xattrs(const Request& request, const Location& location) {
 void handle_mknod(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                   dev_t device_number) {
   const FileType type = get_file_type(mode);
-  const Create call{
+  Create call{
       .location = make_location(directory, name), .mode = mode, .type = type, .device_number = device_number};
+  if (type == FileType::file) request.file_system.contents->prepare_mknod(call);
   const InodeId inode = change_names(request, call).inode;
   request.reply_entry(EntryName{InodeId{directory}, name},
                       {request.make_new_attributes(inode, type, mode, InodeId{directory}), device_number});

@@ -1,4 +1,7 @@
-"""Three servers and three mounts, and the faults that are injected into them."""
+"""Three servers and three mounts, and the faults that are injected into them.
+
+FIELDLOCK_TEST_STORE_LOCATION, if it is set, is the cluster's --store. The mounts then have no data directory.
+"""
 import contextlib
 import ctypes
 import os
@@ -10,6 +13,7 @@ from history import Fault
 
 SERVER_COUNT = 3
 MNT_DETACH = 2
+STORE_LOCATION = os.environ.get("FIELDLOCK_TEST_STORE_LOCATION")
 
 
 @contextlib.contextmanager
@@ -36,7 +40,8 @@ class Deployment:
 
     def start(self, base_port, lease_ms):
         self.lease_s = lease_ms / 1000
-        self.run_cluster_command("start", "--servers", SERVER_COUNT, "--base-port", base_port, "--lease-ms", lease_ms)
+        self.run_cluster_command("start", "--servers", SERVER_COUNT, "--base-port", base_port, "--lease-ms", lease_ms,
+                                 *(["--store", STORE_LOCATION] if STORE_LOCATION else []))
         for index, path in enumerate(self.mount_points):
             path.mkdir()
             self.start_mount(index)
@@ -48,9 +53,10 @@ class Deployment:
         return exit_codes
 
     def start_mount(self, index):
+        content_options = [] if STORE_LOCATION else ["--data-directory", self.data_directories[index]]
         process = self.mount_processes[index] = subprocess.Popen(
-            [self.executable, "mount", "--config", self.cluster_directory / "client.toml", "--data-directory",
-             self.data_directories[index], self.mount_points[index]])
+            [self.executable, "mount", "--config", self.cluster_directory / "client.toml", *content_options,
+             self.mount_points[index]])
         while not os.path.ismount(self.mount_points[index]):
             assert process.poll() is None, f"mount {index} did not start"
             time.sleep(0.02)

@@ -1,0 +1,104 @@
+// The requests that open or create a regular file.
+
+#include <fcntl.h>
+
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "mount/operations/open_support.h"
+#include "mount/store_path/store_path.h"
+
+namespace fieldlock::mount {
+namespace {
+
+bool is_writable(const fuse_file_info& info) { return (get_access_mask(info.flags) & write_access) != 0; }
+
+/// `entry` is null for an open request.
+void reply_with_handle(const Request& request, InodeId inode, StoreHandle handle, fuse_file_info info,
+                       const fuse_entry_param* entry) {
+  StorePath& path = get_store_path(request);
+  info.fh = path.add_handle(request, inode, std::move(handle));
+  info.keep_cache = 1;
+  const int result = entry != nullptr ? fuse_reply_create(request.handle, entry, &info)
+                                      : fuse_reply_open(request.handle, &info);
+  if (result != 0) path.close_handle(info.fh);
+}
+
+void handle_open(const Request& request, fuse_ino_t number, fuse_file_info* info) {
+  StorePath& path = get_store_path(request);
+  const InodeId inode{number};
+  if (path.is_own_thread(request.deadline.caller_thread_id)) {
+    info->fh = StorePath::own_handle;
+    info->keep_cache = info->noflush = 1;
+    fuse_reply_open(request.handle, info);
+    return;
+  }
+  const CallOptions options = request.get_caller_options();
+  check_file_access(request, inode, options, get_access_mask(info->flags));
+  const Result<StatReply> reply = request.try_call_cluster(Stat{inode, Groups::size}, options);
+  const std::optional<SizeGroup> published =
+      has_status(reply, Status::stale) ? std::nullopt : check_result(reply).attributes.size;
+  const auto file = path.get_file(inode);
+  file->record_caller(request.deadline.caller_thread_id);
+  const contents::HandleId id = path.check_file_result(
+      file->get_pages().open_handle(FileCaller{request}, options.credentials, info->flags, published));
+  reply_with_handle(request, inode, {file, id, is_writable(*info)}, *info, nullptr);
+}
+
+/// The arguments of a create request, which outlive libfuse's buffer.
+struct Creation {
+  Create call;
+  Credentials credentials;
+  fuse_file_info info;
+  Attributes attributes;  ///< Of the new file.
+  contents::CreationScope scope;
+};
+
+void reply_to_create(const Request& request, Creation& creation, const Result<InodeReply>& created) {
+  // The kernel applies the size in this reply to an inode that it may know. After ESTALE, it looks the name
+  // up.
+  if (has_status(created, Status::exists) && (creation.info.flags & O_EXCL) == 0) throw_errno(ESTALE);
+  if (has_status(created, Status::stale)) throw_errno(ENOENT);
+  StorePath& path = get_store_path(request);
+  const InodeId inode = creation.attributes.inode = check_result(created).inode;
+  const Location& location = creation.call.location;
+  const bool is_nameless = creation.call.file_creation == FileCreation::nameless;
+  if (is_nameless) creation.attributes.link->link_count = 0;
+  auto contents = page_cache::wrap_file(path.get_service().adopt_created_file(inode));
+  const fuse_entry_param entry =
+      request.make_entry({location.base, is_nameless ? std::string{} : location.path}, {creation.attributes});
+  const auto file = path.get_file(inode);
+  const contents::HandleId id = file->get_pages().open_created_file(
+      FileCaller{request}, creation.credentials, creation.info.flags, std::move(contents),
+      is_nameless ? std::nullopt : std::optional{location.base});
+  reply_with_handle(request, inode, {file, id, is_writable(creation.info)}, creation.info, &entry);
+}
+
+void handle_create(const Request& request, fuse_ino_t number, const char* name, mode_t mode,
+                   fuse_file_info* info) {
+  const InodeId directory{number};
+  const CallOptions options = request.get_caller_options();
+  Create call{.location = {directory, name}, .mode = mode, .file_creation = FileCreation::leased};
+  if (name == tmpfile_name) {
+    // The name only selects the shard.
+    call.location.path = std::to_string(request.start_time.time_since_epoch().count());
+    call.file_creation = FileCreation::nameless;
+  }
+  const auto creation = std::make_shared<Creation>(
+      call, options.credentials, *info, request.make_new_attributes({}, FileType::file, mode, directory),
+      get_store_path(request).get_service().begin_creation());
+  call_create_async(request, std::move(call), options,
+                    [creation](const Request& completed, const Result<InodeReply>& created) {
+                      reply_to_create(completed, *creation, created);
+                    });
+}
+
+}  // namespace
+
+void add_store_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = dispatch_nonblocking<handle_open>;
+  operations.create = dispatch_nonblocking<handle_create>;
+}
+
+}  // namespace fieldlock::mount

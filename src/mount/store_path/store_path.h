@@ -1,0 +1,126 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "contents/file/threaded_file.h"
+#include "mount/fuse/handle_table.h"
+#include "mount/operations/file_system.h"
+#include "mount/page_cache/cached_file.h"
+#include "mount/page_cache/fuse_kernel.h"
+#include "mount/store_path/inode_opener.h"
+#include "mount/store_path/store_file.h"
+
+namespace fieldlock::mount {
+
+/// One open file description. It keeps its file beyond the kernel's FORGET, which can overtake the release.
+struct StoreHandle {
+  std::shared_ptr<StoreFile> file;
+  contents::HandleId id{};
+  bool is_writable = false;
+};
+
+/// Keeps contents as immutable objects in the cluster's content store. Its handlers check permissions and
+/// file locks, and leave the kernel's pages and sizes to a page_cache::CachedFile.
+class StorePath final : public ContentPath {
+ public:
+  /// The `fh` of the mount's own descriptors.
+  static constexpr std::uint64_t own_handle = 0;
+
+  StorePath(FileSystem& file_system, std::unique_ptr<contents::ContentService> service);
+  ~StorePath() override;
+
+  /// Follows the end of the session. Publishes the buffered changes of all files.
+  [[nodiscard]] OrError<> publish_all_files();
+
+  std::uint64_t negotiate_features(fuse_conn_info& connection) override;
+  void add_operations(fuse_lowlevel_ops& operations, SessionHooks& hooks) override;
+  struct statvfs read_usage(const Request& request) override;
+  bool is_in_use(InodeId inode) override;
+  bool is_open_for_writing(InodeId inode) override;
+  void prepare_mknod(Create& call) override { call.file_creation = FileCreation::unleased; }
+  Attributes include_local_changes(const Request& /*request*/, const Attributes& attributes) override {
+    return attributes;
+  }
+  void prepare_status(const Request& request, const Attributes& attributes, bool is_lookup,
+                      struct stat& status) override;
+  void record_entry(const Request& request, const EntryName& name, fuse_entry_param& entry) override;
+  void serve_getattr(const Request& request, InodeId inode, const fuse_file_info* info) override;
+  void serve_setattr(const Request& request, InodeId inode, AttributeChange change,
+                     const fuse_file_info* info) override;
+  void prepare_link_reply(const Request& request, Attributes& attributes) override;
+  void prepare_change(const Request& request, InodeId inode) override;
+  std::uint64_t get_error_count(std::uint64_t handle) override {
+    return get_handle(handle).file->get_error_count();
+  }
+  bool is_writable(std::uint64_t handle) override { return get_handle(handle).is_writable; }
+  void publish_writes(const Request& request, InodeId inode, std::uint64_t handle) override;
+  void refresh_contents(const Request& request, const FileLock& lock, std::uint64_t handle) override;
+  bool has_lock_fences() const override { return true; }
+
+  // --- For its handlers.
+
+  [[nodiscard]] contents::ContentService& get_service() const { return *service_; }
+  [[nodiscard]] const InodeOpener& get_opener() const { return opener_; }
+  /// Returns null unless the kernel knows `inode` as a regular file.
+  [[nodiscard]] std::shared_ptr<StoreFile> find_file(InodeId inode);
+  /// Throws ESTALE instead.
+  [[nodiscard]] std::shared_ptr<StoreFile> get_file(InodeId inode);
+  [[nodiscard]] bool is_own_thread(pid_t thread_id) const { return kernel_.is_own_thread(thread_id); }
+
+  /// Returns the `fh` for `handle`, which the file's pages have opened.
+  [[nodiscard]] std::uint64_t add_handle(const Request& request, InodeId inode, StoreHandle handle);
+  [[nodiscard]] const StoreHandle& get_handle(std::uint64_t handle) { return handles_.get_handle(handle); }
+  void close_handle(std::uint64_t handle);
+  /// Also accepts own_handle.
+  [[nodiscard]] StoreHandle resolve_handle(const Request& request, InodeId inode, std::uint64_t handle);
+
+  /// Returns the value of `result`, or logs the cause of an EIO and throws.
+  template <class Value>
+  Value check_file_result(contents::FileResult<Value> result) {
+    if (!result) throw_file_error(result.error());
+    if constexpr (!std::is_void_v<Value>) return std::move(*result);
+  }
+
+ private:
+  [[noreturn]] void throw_file_error(const contents::FileError& error);
+
+  FileSystem& file_system_;
+  const std::unique_ptr<contents::ContentService> service_;
+  const InodeOpener opener_{file_system_};
+  page_cache::FuseKernel kernel_;
+  const page_cache::MountContext context_;
+  HandleTable<StoreHandle> handles_;
+  std::once_flag node_directory_flag_;
+  std::mutex log_mutex_;
+  TimePoint next_log_time_ = TimePoint::min();
+};
+
+inline StorePath& get_store_path(FileSystem& file_system) {
+  return static_cast<StorePath&>(*file_system.contents);  // NOLINT(*-static-cast-downcast): for its handlers.
+}
+inline StorePath& get_store_path(const Request& request) { return get_store_path(request.file_system); }
+
+/// The waits of a request for its file. They may need further requests of the kernel, and so further threads.
+class FileCaller : public page_cache::Caller {
+ public:
+  explicit FileCaller(const Request& request);
+
+ private:
+  RequestLoop::NestedWait nested_wait_;
+};
+
+/// The name in a create request that the kernel has sent as FUSE_TMPFILE.
+inline constexpr std::string_view tmpfile_name = "/";
+
+void add_store_open_operations(fuse_lowlevel_ops& operations);
+void add_store_file_operations(fuse_lowlevel_ops& operations);
+/// Lets the lookups, getattrs and access checks of the mount's own descriptors bypass the cluster.
+void add_own_operations(fuse_lowlevel_ops& operations);
+
+/// Returns whether a write by the caller of `request` clears setuid or setgid, by the last reported mode.
+[[nodiscard]] bool may_clear_privileges(const Request& request, InodeId inode);
+
+}  // namespace fieldlock::mount
