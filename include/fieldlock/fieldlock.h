@@ -61,6 +61,7 @@ enum {
   FIELDLOCK_MUST_REPLACE = 4,
   FIELDLOCK_SHARED = 8,
   FIELDLOCK_EXCHANGE = 16,
+  FIELDLOCK_DEFAULT_ACL = 32,
 };
 
 #define FIELDLOCK_KEEP_ID UINT32_MAX
@@ -230,6 +231,13 @@ fieldlock_status fieldlock_get_totals(fieldlock_client* client, fieldlock_locati
 
 fieldlock_status fieldlock_chmod(fieldlock_client* client, fieldlock_location location, uint32_t mode,
                                  const fieldlock_options* options);
+/// Replaces a POSIX ACL. `acl` is like "u::rw,u:1000:r,g::r,o::-", with numeric ids; "" removes the ACL.
+/// Flags: FIELDLOCK_DEFAULT_ACL.
+fieldlock_status fieldlock_set_acl(fieldlock_client* client, fieldlock_location location, const char* acl,
+                                   uint32_t flags, const fieldlock_options* options);
+/// `acl` receives no bytes if there is no such ACL. Flags: FIELDLOCK_DEFAULT_ACL.
+fieldlock_status fieldlock_get_acl(fieldlock_client* client, fieldlock_location location, uint32_t flags,
+                                   fieldlock_buffer* acl, const fieldlock_options* options);
 /// `uid` and `gid` may be FIELDLOCK_KEEP_ID. Flags: FIELDLOCK_NO_FOLLOW.
 fieldlock_status fieldlock_chown(fieldlock_client* client, fieldlock_location location, uint32_t uid,
                                  uint32_t gid, uint32_t flags, const fieldlock_options* options);

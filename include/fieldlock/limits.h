@@ -14,6 +14,8 @@ inline constexpr std::size_t max_xattr_value_bytes = std::size_t{64} * 1024;
 /// Sum of the names and values of one inode.
 inline constexpr std::size_t max_xattr_total_bytes = std::size_t{1024} * 1024;
 inline constexpr std::size_t max_xattr_count = 4096;
+/// Of one access ACL or default ACL.
+inline constexpr std::size_t max_acl_entry_count = 64;
 inline constexpr std::uint32_t max_link_count = 1'000'000'000;
 /// 1 EiB. Byte totals are 64-bit sums of sizes.
 inline constexpr std::uint64_t max_file_size_bytes = std::uint64_t{1} << 60U;

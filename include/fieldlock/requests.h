@@ -79,6 +79,7 @@ struct Create {
   FileType type = FileType::file;
   std::uint64_t device_number = 0;  ///< Of a device, which only root may create.
   FileCreation file_creation = FileCreation::plain;
+  std::uint32_t umask = 0;  ///< Removed from `mode`, unless the directory has a default ACL.
 };
 struct Mkdir {
   using Reply = InodeReply;
@@ -86,6 +87,7 @@ struct Mkdir {
   std::uint32_t mode = 0755;
   std::uint32_t fragment_count = 0;  ///< A power of two. 0: the least that covers server_count.
   std::uint32_t server_count = 0;    ///< 0: as many as fragment_count and the cluster allow.
+  std::uint32_t umask = 0;           ///< As in Create.
 };
 struct Symlink {
   using Reply = InodeReply;
@@ -114,6 +116,16 @@ struct Chmod {
   using Reply = EmptyReply;
   Location location;
   std::uint32_t mode = 0;
+};
+/// Replaces an ACL, as `setfacl --set` does. An access ACL also sets the mode. A Stat of Groups::ownership
+/// reads both ACLs.
+struct SetAcl {
+  using Reply = EmptyReply;
+  Location location;
+  /// In any order. A missing mask is the union of the entries that it limits. Empty: the ACL is removed, and
+  /// the mode stays.
+  Acl acl;
+  AclKind kind = AclKind::access;
 };
 struct Chown {
   using Reply = EmptyReply;
@@ -232,7 +244,7 @@ struct Locate {
 
 using AnyRequest = std::variant<Create, Mkdir, Symlink, Stat, Access, Totals, Chmod, Chown, SetSize, SetTimes,
                                 SetXattr, GetXattr, RemoveXattr, ListXattr, Unlink, Rmdir, Readlink, Rename,
-                                Link, List, Lock, Unlock, Locate>;
+                                Link, List, Lock, Unlock, Locate, SetAcl>;
 using AnyReply = std::variant<EmptyReply, InodeReply, StatReply, AccessReply, TotalsReply, GetXattrReply,
                               ListXattrReply, ReadlinkReply, ListReply, LockReply, LocateReply>;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -72,12 +73,57 @@ struct Credentials {
   std::vector<std::uint32_t> supplementary_gids;
 };
 
+/// In the order of an ACL's entries.
+enum class AclTag : std::uint8_t { owner, user, owning_group, group, mask, other, last = other };
+
+struct AclEntry {
+  AclTag tag = AclTag::owner;
+  std::uint8_t permissions = 0;  ///< Sum of 4 (read), 2 (write) and 1 (execute).
+  std::uint32_t id = 0;          ///< The uid of AclTag::user, or the gid of AclTag::group; otherwise 0.
+  auto operator<=>(const AclEntry&) const = default;
+};
+
+/// A POSIX ACL. fieldlock/acl.h converts it from and to text.
+using Acl = std::vector<AclEntry>;
+
+/// An access ACL governs its inode. The new inodes of a directory inherit its default ACL.
+enum class AclKind : std::uint8_t { access, default_acl, last = default_acl };
+
+/// The fields of the ownership group that most inodes lack.
+struct OwnershipExtension {
+  /// The access ACL without the entries that the mode holds: the owner, the mask and the others.
+  Acl group_class_entries;
+  Acl default_acl;
+  bool operator==(const OwnershipExtension&) const = default;
+};
+
 struct OwnershipGroup {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
-  std::uint16_t mode = 0;  ///< The 12 permission bits.
+  std::uint16_t mode = 0;  ///< The 12 permission bits. With an access ACL, the group bits are its mask.
   std::int64_t ctime_ns = 0;
-  bool operator==(const OwnershipGroup&) const = default;
+  std::shared_ptr<const OwnershipExtension> extension{};  ///< Null if it would have its default value.
+
+  [[nodiscard]] bool has_acl(AclKind kind) const {
+    return extension &&
+           !(kind == AclKind::access ? extension->group_class_entries : extension->default_acl).empty();
+  }
+  [[nodiscard]] bool has_any_acl() const { return has_acl(AclKind::access) || has_acl(AclKind::default_acl); }
+  /// Returns no entries if the inode has no such ACL. An access ACL that equals a mode is not stored.
+  [[nodiscard]] Acl get_acl(AclKind kind) const;
+
+  [[nodiscard]] OwnershipExtension copy_extension() const {
+    return extension ? *extension : OwnershipExtension{};
+  }
+  void set_extension(OwnershipExtension value);
+
+  [[nodiscard]] bool equals_except_ctime(const OwnershipGroup& other) const {
+    return uid == other.uid && gid == other.gid && mode == other.mode &&
+           (extension == other.extension || (extension && other.extension && *extension == *other.extension));
+  }
+  bool operator==(const OwnershipGroup& other) const {
+    return ctime_ns == other.ctime_ns && equals_except_ctime(other);
+  }
 };
 
 struct LinkGroup {

@@ -15,6 +15,7 @@
 #include "client/runtime/directory_listing.h"
 #include "common/json/call_json.h"
 #include "common/json/enum_names.h"
+#include "fieldlock/acl.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -200,7 +201,22 @@ void add_read_operations(CommandLine& command_line) {
       });
 }
 
+void define_set_acl(const Command& command, SetAcl& request) {
+  define_path(command, request);
+  command.add_parsed("ACL", "", "All entries, as for setfacl --set, with numeric ids; '' removes the ACL",
+                     [&request](const std::string& text) {
+                       auto acl = parse_acl(text);
+                       if (!acl) throw CLI::ValidationError{"ACL", acl.error()};
+                       request.acl = std::move(*acl);
+                     });
+  command.get_app().add_flag_callback(
+      "--default", [&request] { request.kind = AclKind::default_acl; },
+      "Set a directory's default ACL, which its new entries inherit");
+}
+
 void add_attribute_operations(CommandLine& command_line) {
+  add_operation<SetAcl>(command_line, "Replace a POSIX ACL, which stat shows",
+                        "/out/a.bam u::rw,u:1000:r,g::r,o::-", define_set_acl);
   add_operation<SetSize>(command_line, "Set a file's size", "/out/a.bam 1048576",
                          [](const Command& command, SetSize& request) {
                            define_path(command, request);

@@ -9,6 +9,7 @@
 #include "common/base/overloaded.h"
 #include "common/json/enum_names.h"
 #include "common/net/or_error.h"
+#include "fieldlock/acl.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -42,6 +43,9 @@ std::vector<std::pair<std::string_view, std::string>> list_fields(
     add("uid", group->uid);
     add("gid", group->gid);
     add("mode", fmt::format("{:04o} ({})", group->mode, format_permissions(attributes.type, group->mode)));
+    if (group->has_acl(AclKind::access)) add("acl", format_acl(group->get_acl(AclKind::access)));
+    if (group->has_acl(AclKind::default_acl))
+      add("default_acl", format_acl(group->get_acl(AclKind::default_acl)));
   }
   if (attributes.link) add("link_count", attributes.link->link_count);
   if (attributes.xattr) add("xattr_count", attributes.xattr->xattr_count);
@@ -137,8 +141,9 @@ std::string format_time(std::int64_t time_ns) {
 std::string format_long_columns(const Attributes& attributes) {
   const OwnershipGroup& ownership = attributes.ownership.value();
   const bool is_directory = attributes.type == FileType::directory;
-  return fmt::format("{} {:>3} {:>6} {:>6} {:>14} {} ", format_permissions(attributes.type, ownership.mode),
-                     attributes.link.value().link_count, ownership.uid, ownership.gid,
+  return fmt::format("{}{}{:>3} {:>6} {:>6} {:>14} {} ", format_permissions(attributes.type, ownership.mode),
+                     ownership.has_any_acl() ? '+' : ' ', attributes.link.value().link_count, ownership.uid,
+                     ownership.gid,
                      is_directory ? attributes.dirstat.value().byte_count : attributes.size.value().size,
                      format_time(is_directory ? attributes.dirstat->mtime_ns : attributes.size->mtime_ns));
 }

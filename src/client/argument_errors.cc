@@ -5,6 +5,8 @@
 #include <bit>
 #include <string>
 
+#include "common/base/acl_rules.h"
+
 namespace fieldlock::client {
 namespace {
 
@@ -33,6 +35,11 @@ std::string explain_request(const Access& access) {
   return fmt::format("mask is {}; it must be a sum of 4 (read), 2 (write) and 1 (execute)", access.mask);
 }
 
+std::string explain_request(const SetAcl& /*set_acl*/) {
+  return "acl needs the entries user::, group:: and other::, and must not repeat an entry or have the id "
+         "2^32 - 1";
+}
+
 std::string explain_request(const Symlink& /*symlink*/) { return "target contains a NUL byte"; }
 std::string explain_request(const Readlink& /*readlink*/) { return "path is not a symbolic link"; }
 std::string explain_request(const Rmdir& /*rmdir*/) { return "the last component of path is \".\""; }
@@ -54,6 +61,12 @@ std::string explain_request(const Request& request) {
   }
 }
 
+std::string explain_acl_error(const SetAcl& request, Status status) {
+  if (status != Status::value_too_large) return {};
+  return fmt::format("acl has {} entries; it may have {}, with its mask", request.acl.size(),
+                     max_acl_entry_count);
+}
+
 std::string explain_xattr_error(std::string_view name, Status status) {
   switch (status) {
     case Status::out_of_range:
@@ -61,6 +74,7 @@ std::string explain_xattr_error(std::string_view name, Status status) {
     case Status::value_too_large:
       return fmt::format("value has more than {} bytes", max_xattr_value_bytes);
     case Status::not_supported:
+      if (parse_acl_xattr_name(name)) return "name is that of an ACL, which set_acl changes and stat reads";
       return "name does not start with a supported namespace, such as \"user.\"";
     default:
       return {};
@@ -71,6 +85,7 @@ template <class Request>
 std::string explain_status(const Request& request, Status status) {
   if (status != Status::invalid_argument) {
     if constexpr (requires { request.name; }) return explain_xattr_error(request.name, status);
+    if constexpr (std::is_same_v<Request, SetAcl>) return explain_acl_error(request, status);
     return {};
   }
   std::string message = explain_location(request.location, "path");

@@ -1,5 +1,6 @@
 #include "client/mutation_plan.h"
 
+#include "common/base/acl_rules.h"
 #include "common/protocol/permissions.h"
 
 namespace fieldlock::client {
@@ -13,11 +14,13 @@ std::optional<std::uint32_t> normalize_id(std::optional<std::uint32_t> id) {
 }
 
 MutationPlan make_plan(const Create& create) {
-  return {&create.location, CreateOperation{mask_mode(create.mode), create.writer, create.type,
-                                            create.device_number, create.file_creation}};
+  return {&create.location,
+          CreateOperation{mask_mode(create.mode), create.writer, create.type, create.device_number,
+                          create.file_creation, mask_mode(create.umask)}};
 }
 MutationPlan make_plan(const Mkdir& mkdir) {
-  return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count}};
+  return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count,
+                                          mask_mode(mkdir.umask)}};
 }
 MutationPlan make_plan(const Symlink& symlink) {
   return {&symlink.location, SymlinkOperation{symlink.target}};
@@ -37,6 +40,9 @@ MutationPlan make_plan(const Rename& rename) {
 }
 MutationPlan make_plan(const Chmod& chmod) {
   return {&chmod.location, ChmodOperation{mask_mode(chmod.mode)}};
+}
+MutationPlan make_plan(const SetAcl& set) {
+  return {&set.location, SetAclOperation{normalize_acl(set.acl), set.kind}};
 }
 MutationPlan make_plan(const Chown& chown) {
   return {&chown.location, ChownOperation{normalize_id(chown.uid), normalize_id(chown.gid)}, nullptr,

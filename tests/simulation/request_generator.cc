@@ -103,6 +103,32 @@ void RequestGenerator::add_read_factories() {
   });
 }
 
+void RequestGenerator::add_acl_factories() {
+  root_percent_ = 30;
+  const auto add_required_factory = [this](std::uint32_t weight, Factory factory) {
+    weights_.push_back(weight);
+    factories_.push_back(std::move(factory));
+  };
+  add_required_factory(5, [this] { return SetAcl{draw_inode(), draw_acl()}; });
+  add_required_factory(6, [this] { return SetAcl{draw_directory(), draw_acl()}; });
+  add_required_factory(4, [this] { return SetAcl{draw_directory(), draw_acl(), AclKind::default_acl}; });
+  add_required_factory(4,
+                       [this] { return Create{.location = draw_file_path(), .mode = 0777, .umask = 022}; });
+  add_required_factory(3, [this] { return Access{draw_inode(), random_.pick({2U, 3U, 6U})}; });
+}
+
+Acl RequestGenerator::draw_acl() {
+  if (random_.draw_percent(20)) return {};
+  // Most entries permit everything, so that most calls get past their directories.
+  const auto draw_permissions = [this] { return random_.pick<std::uint8_t>({7, 7, 7, 7, 5, 3, 2, 0}); };
+  return {{AclTag::owner, 7},
+          {AclTag::user, draw_permissions(), random_.pick({1000U, 1001U, 1002U})},
+          {AclTag::owning_group, draw_permissions()},
+          {AclTag::group, draw_permissions(), random_.pick({100U, 101U, 102U})},
+          {AclTag::mask, draw_permissions()},
+          {AclTag::other, draw_permissions()}};
+}
+
 std::vector<AnyRequest> RequestGenerator::make_setup_requests(std::uint32_t server_count) {
   const std::uint32_t fragment_count = random_.pick({0U, 0U, 4U, 8U});
   return {Chmod{"/", 0777},

@@ -14,6 +14,9 @@ class RequestGenerator {
  public:
   explicit RequestGenerator(std::uint64_t seed);
 
+  /// Adds requests that set ACLs, and creates with a umask, to those of draw_request.
+  void add_acl_factories();
+
   /// Returns the requests that build the initial tree, to be sent in order by root.
   [[nodiscard]] std::vector<AnyRequest> make_setup_requests(std::uint32_t server_count);
 
@@ -49,6 +52,7 @@ class RequestGenerator {
   Location draw_inode();
   Groups draw_groups(Groups allowed);
   std::uint32_t draw_mode();
+  Acl draw_acl();
   std::string draw_xattr_name();
   SetXattr draw_set_xattr(Location location);
 

@@ -63,6 +63,7 @@ class Simulation {
     workload_.emplace(world_, random_.draw_seed(), get_pointers(clients_), map.server_count);
     if (options.variant == Variant::single_user)
       workload_->add_handle_workers(clients_.at(single_user_index));
+    if (options.variant == Variant::acls) workload_->add_acl_requests();
     if (options.has_small_result_limits)
       workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
     // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.

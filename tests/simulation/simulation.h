@@ -17,6 +17,7 @@ enum class Variant : std::uint8_t {
   idle_period,      ///< The cluster is idle for minutes before a power loss.
   single_user,      ///< One client has a single-user certificate.
   altered_calls,    ///< A client repeats the others' calls with one byte changed. Only the audit is checked.
+  acls,             ///< The clients also set ACLs and default ACLs, and create with a umask.
 };
 
 struct SimulationOptions {

@@ -232,8 +232,8 @@ class Execution {
   Trace trace_;
 };
 
-constexpr OwnershipGroup to_group(const Ownership& ownership) {
-  return {ownership.uid, ownership.gid, static_cast<std::uint16_t>(ownership.mode)};
+inline OwnershipGroup to_group(const Ownership& ownership) {
+  return {ownership.uid, ownership.gid, static_cast<std::uint16_t>(ownership.mode), 0, ownership.acls};
 }
 
 }  // namespace fieldlock::history

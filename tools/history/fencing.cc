@@ -14,6 +14,10 @@ Groups get_written_groups(const AnyRequest& request) {
   return std::visit(
       Overloaded{
           [](const Chmod& /*request*/) { return Groups::ownership; },
+          // The removal of a non-directory's default ACL writes nothing.
+          [](const SetAcl& set) {
+            return set.kind == AclKind::access || !set.acl.empty() ? Groups::ownership : Groups::none;
+          },
           [](const Chown& chown) { return chown.uid || chown.gid ? Groups::ownership : Groups::none; },
           [](const SetSize& /*request*/) { return Groups::size; },
           [](const SetXattr& /*request*/) { return Groups::xattr; },

@@ -1,5 +1,7 @@
 // Operations that change one inode.
 
+#include "common/base/acl_rules.h"
+#include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "history/path_walk.h"
 #include "history/semantics.h"
@@ -104,6 +106,31 @@ void execute(Execution& execution, const Chmod& request) {
   });
 }
 
+void execute(Execution& execution, const SetAcl& request) {
+  const Acl acl = normalize_acl(request.acl);
+  const Status status = validate_acl(acl);
+  if (!execution.require_strictly(status == Status::ok, status)) return;
+  const std::optional<InodeId> inode = resolve_inode(execution, request.location, true);
+  if (!inode) return;
+  const FileType type = execution.get_type(*inode);
+  if (request.kind == AclKind::default_acl && type != FileType::directory) {
+    if (execution.require_strictly(acl.empty(), Status::access_denied)) execution.succeed();
+    return;
+  }
+  Model& model = execution.get_model();
+  if (*inode == any_file && !acl.empty()) {
+    OwnershipGroup group;
+    store_acl(group, request.kind, acl);
+    model.get_untracked_writes().modes.insert({group.mode, unsigned{group.mode} | sticky_bit});
+  }
+  update_ownership(execution, *inode, [&](const Ownership& old) -> std::optional<Ownership> {
+    OwnershipGroup group = to_group(old);
+    if (change_acl(execution.get_credentials(), type, group, request.kind, acl) != Status::ok)
+      return std::nullopt;
+    return model.to_ownership(group, type);
+  });
+}
+
 void execute(Execution& execution, const Chown& request) {
   const std::optional<InodeId> inode = resolve_inode(execution, request.location, request.follow);
   if (!inode) return;
@@ -112,7 +139,7 @@ void execute(Execution& execution, const Chown& request) {
   if (*inode == any_file && request.uid) untracked_writes.uids.insert(*request.uid);
   if (*inode == any_file && request.gid) untracked_writes.gids.insert(*request.gid);
   update_ownership(execution, *inode, [&](const Ownership& old) -> std::optional<Ownership> {
-    const Ownership result{request.uid.value_or(old.uid), request.gid.value_or(old.gid), old.mode};
+    const Ownership result{request.uid.value_or(old.uid), request.gid.value_or(old.gid), old.mode, old.acls};
     if (is_root(credentials) || (!request.uid && !request.gid)) return result;
     const bool is_allowed = credentials.uid == old.uid && result.uid == old.uid &&
                             (result.gid == old.gid || is_group_member(credentials, result.gid));

@@ -31,6 +31,15 @@ void Model::add_initial_version(Register& owner, Value value) {
       Version{.owner = &owner, .value = std::move(value), .first_end = min_time, .last_start = min_time}));
 }
 
+Ownership Model::to_ownership(const OwnershipGroup& group, FileType type) {
+  Ownership ownership{group.uid, group.gid, get_tracked_mode(group.mode, type)};
+  if (group.has_any_acl()) {
+    const std::pair key{group.extension->group_class_entries, group.extension->default_acl};
+    ownership.acls = shared_acls_.try_emplace(key, group.extension).first->second;
+  }
+  return ownership;
+}
+
 Version& Model::add_version(Register& owner, Value value, CallIndex writer, Time start) {
   if (const auto* inode = std::get_if<InodeId>(&value); inode != nullptr && *inode != InodeId{}) {
     record_binding(owner, *inode);

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 
 #include "history/counter_bounds.h"
 #include "history/register.h"
@@ -20,6 +21,11 @@ constexpr InodeId make_placeholder_inode(CallIndex index) {
   return InodeId{std::to_underlying(any_file) - 1 - index};
 }
 constexpr bool is_placeholder_inode(InodeId inode) { return inode >= make_placeholder_inode(no_call); }
+
+/// Returns the mode bits that the model follows: all but the setuid bit, and a non-directory's setgid bit.
+constexpr std::uint32_t get_tracked_mode(std::uint32_t mode, FileType type) {
+  return mode & (type == FileType::directory ? 03777U : 01777U);
+}
 
 enum class Statistic : std::uint8_t { file_count, subdirectory_count, byte_count };
 inline constexpr std::size_t statistic_count = 3;
@@ -76,6 +82,9 @@ class Model {
   [[nodiscard]] DirectoryModel& get_directory(InodeId directory) { return directories_[directory]; }
   [[nodiscard]] Register& get_register(const RegisterKey& key);
 
+  /// Returns the part of `group` that the model follows.
+  [[nodiscard]] Ownership to_ownership(const OwnershipGroup& group, FileType type);
+
   /// Adds a version whose writer started at `start`.
   Version& add_version(Register& owner, Value value, CallIndex writer, Time start);
 
@@ -111,6 +120,7 @@ class Model {
   absl::flat_hash_map<InodeId, InodeId> placeholders_;  ///< By inode number.
   std::vector<InodeId> possible_placeholders_;
   UntrackedWrites untracked_writes_;
+  std::map<std::pair<Acl, Acl>, std::shared_ptr<const OwnershipExtension>> shared_acls_;
   bool has_untracked_file_ = false;
 };
 

@@ -1,5 +1,6 @@
 // Operations that change names.
 
+#include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "history/path_walk.h"
 #include "history/semantics.h"
@@ -119,14 +120,13 @@ void bind_name(Execution& execution, const Entry& entry, InodeId inode) {
 }
 
 void create_inode(Execution& execution, const Location& location, FileType type, std::uint32_t mode,
-                  std::uint64_t size) {
+                  std::uint32_t umask, std::uint64_t size) {
   const std::optional<Entry> entry = resolve_entry(execution, location);
   if (!entry || !require_free_name(execution, *entry, type) || !execution.expects_success()) return;
   const Credentials& credentials = execution.get_credentials();
   const auto inherit = [&](const Ownership& parent) {
-    const std::uint32_t inherited_bit = parent.mode & setgid_bit;
-    return Ownership{credentials.uid, inherited_bit != 0 ? parent.gid : credentials.gid,
-                     get_tracked_mode((mode & 01777U) | inherited_bit, type)};
+    return execution.get_model().to_ownership(
+        make_new_ownership(credentials, to_group(parent), type, mode, umask), type);
   };
   const std::optional<Ownership> ownership =
       execution.observe<Ownership>({entry->directory, Field::ownership}, Check::permission, false, inherit);
@@ -221,16 +221,16 @@ bool require_linkable(Execution& execution, InodeId inode) {
 }  // namespace
 
 void execute(Execution& execution, const Create& request) {
-  create_inode(execution, request.location, FileType::file, request.mode, 0);
+  create_inode(execution, request.location, FileType::file, request.mode, request.umask, 0);
 }
 
 void execute(Execution& execution, const Mkdir& request) {
-  create_inode(execution, request.location, FileType::directory, request.mode, 0);
+  create_inode(execution, request.location, FileType::directory, request.mode, request.umask, 0);
 }
 
 void execute(Execution& execution, const Symlink& request) {
   if (!execution.require(!request.target.empty(), Status::not_found)) return;
-  create_inode(execution, request.location, FileType::symlink, 0777, request.target.size());
+  create_inode(execution, request.location, FileType::symlink, 0777, /*umask=*/0, request.target.size());
 }
 
 void execute(Execution& execution, const Link& request) {

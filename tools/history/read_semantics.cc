@@ -91,8 +91,7 @@ bool verify_attributes(Execution& execution, InodeId inode, const Attributes& se
   const bool has_links = !execution.get_model().has_untracked_links(inode);
   if (seen.link && !has_links) execution.get_trace().undecided = Check::field_group;
   const auto matches_ownership = [&](const Ownership& ownership) {
-    return ownership == Ownership{seen.ownership->uid, seen.ownership->gid,
-                                  get_tracked_mode(seen.ownership->mode, seen.type)};
+    return ownership == execution.get_model().to_ownership(*seen.ownership, seen.type);
   };
   const auto matches_links = [&](const Links& links) {  // The reply of `batch` has no parent.
     const bool has_parent = !links.empty() && seen.link->parent != InodeId{};

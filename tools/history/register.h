@@ -28,6 +28,8 @@ struct Ownership {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
   std::uint32_t mode = 0;
+  std::shared_ptr<const OwnershipExtension>
+      acls;  ///< Equal values share one object. See Model::to_ownership.
   auto operator<=>(const Ownership&) const = default;
 };
 

@@ -15,6 +15,7 @@ void execute(Execution& execution, const Rmdir& request);
 void execute(Execution& execution, const Rename& request);
 
 void execute(Execution& execution, const Chmod& request);
+void execute(Execution& execution, const SetAcl& request);
 void execute(Execution& execution, const Chown& request);
 void execute(Execution& execution, const SetSize& request);
 void execute(Execution& execution, const SetTimes& request);
@@ -31,11 +32,6 @@ void execute(Execution& execution, const Readlink& request);
 void execute(Execution& execution, const Locate& request);
 void execute(Execution& execution, const List& request);
 void execute(Execution& execution, const Totals& request);
-
-/// Returns the mode bits that the model follows: all but the setuid bit, and a non-directory's setgid bit.
-constexpr std::uint32_t get_tracked_mode(std::uint32_t mode, FileType type) {
-  return mode & (type == FileType::directory ? 03777U : 01777U);
-}
 
 /// Larger files are untracked, so that sums of sizes cannot overflow.
 inline constexpr std::uint64_t max_tracked_size_bytes = std::uint64_t{1} << 44U;

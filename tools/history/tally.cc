@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "common/base/overloaded.h"
+#include "fieldlock/acl.h"
 
 namespace fieldlock::history {
 namespace {
@@ -16,7 +17,11 @@ std::string describe_value(const Value& value) {
             return inode == InodeId{} ? std::string{"absent"} : std::to_string(std::to_underlying(inode));
           },
           [](const Ownership& ownership) {
-            return fmt::format("{}:{} {:o}", ownership.uid, ownership.gid, ownership.mode);
+            return fmt::format("{}:{} {:o}", ownership.uid, ownership.gid, ownership.mode) +
+                   (ownership.acls ? fmt::format(" with the ACL entries {:?} and the default ACL {:?}",
+                                                 format_acl(ownership.acls->group_class_entries),
+                                                 format_acl(ownership.acls->default_acl))
+                                   : "");
           },
           [](const Links& links) { return fmt::format("{} links", links.size()); },
           [](std::uint64_t size) { return std::to_string(size); },

@@ -192,6 +192,10 @@ class Client:
         """Set the permission bits."""
         self._call(_native.make_chmod(path, mode), path)
 
+    def set_acl(self, path: Location, acl: str, *, default: bool = False) -> None:
+        """Replace the access ACL or the default ACL with one like "u::rw,u:1000:r,g::r,o::-". "" removes it."""
+        self._call(_native.make_set_acl(path, acl, default), path)
+
     def chown(self, path: Location, uid: int, gid: int, *, follow_symlinks: bool = True) -> None:
         """Set the owner and the group. -1 leaves an id unchanged."""
         new_uid, new_gid = (None if number == -1 else number for number in (uid, gid))

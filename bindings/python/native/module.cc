@@ -5,6 +5,7 @@
 
 #include "common/base/overloaded.h"
 #include "common/protocol/type_bits.h"
+#include "fieldlock/acl.h"
 #include "finalization.h"
 #include "session.h"
 
@@ -94,6 +95,13 @@ Request make_mknod(py::handle path, std::uint32_t mode, std::uint64_t device_num
                  .device_number = is_device(type) ? device_number : 0}};
 }
 
+Request make_set_acl(py::handle path, const std::string& text, bool is_default) {
+  auto acl = parse_acl(text);
+  if (!acl) throw py::value_error{acl.error()};
+  return {
+      SetAcl{convert_location(path), std::move(*acl), is_default ? AclKind::default_acl : AclKind::access}};
+}
+
 void define_requests(py::module_& module) {
   using std::string;
   using std::uint32_t;
@@ -119,6 +127,7 @@ void define_requests(py::module_& module) {
   define_request<List, string, uint32_t, Groups>(module, "make_list");
   define_request<Totals>(module, "make_totals");
   define_request<Chmod, uint32_t>(module, "make_chmod");
+  module.def("make_set_acl", make_set_acl);
   define_request<Chown, std::optional<uint32_t>, std::optional<uint32_t>, bool>(module, "make_chown");
   define_request<SetSize, std::uint64_t>(module, "make_set_size");
   define_request<SetTimes, TimeUpdate, TimeUpdate, bool>(module, "make_set_times");
@@ -177,6 +186,11 @@ void define_stat_result(py::module_& module) {
                              [](Self stat) { return get_type_bits(stat.type) | get_ownership(stat).mode; })
       .def_property_readonly("st_uid", [](Self stat) { return get_ownership(stat).uid; })
       .def_property_readonly("st_gid", [](Self stat) { return get_ownership(stat).gid; })
+      .def_property_readonly(
+          "acl", [](Self stat) { return format_acl(get_ownership(stat).get_acl(AclKind::access)); })
+      .def_property_readonly(
+          "default_acl",
+          [](Self stat) { return format_acl(get_ownership(stat).get_acl(AclKind::default_acl)); })
       .def_property_readonly("st_nlink", [](Self stat) { return get_group(stat.link, "LINK").link_count; })
       .def_property_readonly("st_rdev", get_device_number)
       .def_property_readonly("st_size", [](Self stat) { return get_size(stat).size; })

@@ -148,3 +148,14 @@ def test_batches_return_results_and_errors_in_order(client, other_client, direct
 def test_bad_arguments_raise(client, error_type, call):
     with pytest.raises(error_type):
         call(client)
+
+
+def test_a_default_acl_is_inherited(client, other_client, directory):
+    client.set_acl(directory, "u::rwx,u:1000:rw,g::-,o::-", default=True)
+    assert other_client.stat(directory).default_acl == "user::rwx,user:1000:rw-,group::---,mask::rw-,other::---"
+    inode = client.create(pathlib.PurePath(directory, "file"), 0o640)
+    assert other_client.stat(inode).acl == "user::rw-,user:1000:rw-,group::---,mask::r--,other::---"
+    client.set_acl(inode, "")
+    assert other_client.stat(inode).acl == ""
+    with pytest.raises(ValueError, match="u:alice:r"):
+        client.set_acl(inode, "u:alice:r")

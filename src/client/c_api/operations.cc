@@ -5,6 +5,7 @@
 
 #include "client/c_api/calls.h"
 #include "client/runtime/directory_listing.h"
+#include "fieldlock/acl.h"
 
 using namespace fieldlock;
 using namespace fieldlock::c_api;
@@ -26,6 +27,8 @@ bool check_groups(std::uint32_t groups) { return check_bits("groups", groups, FI
 bool check_flags(std::uint32_t flags, std::uint32_t valid_bits) {
   return check_bits("flags", flags, valid_bits);
 }
+
+AclKind get_acl_kind(std::uint32_t flags) { return flags == 0 ? AclKind::access : AclKind::default_acl; }
 
 std::optional<std::uint32_t> convert_id(std::uint32_t id) {
   return id == FIELDLOCK_KEEP_ID ? std::nullopt : std::optional{id};
@@ -181,6 +184,25 @@ fieldlock_status fieldlock_get_totals(fieldlock_client* client, fieldlock_locati
 fieldlock_status fieldlock_chmod(fieldlock_client* client, fieldlock_location location, uint32_t mode,
                                  const fieldlock_options* options) {
   return run_call(client, Chmod{convert_location(location), mode}, options);
+}
+
+fieldlock_status fieldlock_set_acl(fieldlock_client* client, fieldlock_location location, const char* acl,
+                                   uint32_t flags, const fieldlock_options* options) {
+  if (acl == nullptr) return reject_argument("acl is NULL");
+  if (!check_flags(flags, FIELDLOCK_DEFAULT_ACL)) return FIELDLOCK_EINVAL;
+  auto entries = parse_acl(acl);
+  if (!entries) return reject_argument(entries.error());
+  return run_call(client, SetAcl{convert_location(location), std::move(*entries), get_acl_kind(flags)},
+                  options);
+}
+
+fieldlock_status fieldlock_get_acl(fieldlock_client* client, fieldlock_location location, uint32_t flags,
+                                   fieldlock_buffer* acl, const fieldlock_options* options) {
+  if (!check_flags(flags, FIELDLOCK_DEFAULT_ACL)) return FIELDLOCK_EINVAL;
+  return run_call(
+      client, Stat{convert_location(location), Groups::ownership}, options, [&](const StatReply& reply) {
+        return write_bytes(acl, format_acl(reply.attributes.ownership->get_acl(get_acl_kind(flags))));
+      });
 }
 
 fieldlock_status fieldlock_chown(fieldlock_client* client, fieldlock_location location, uint32_t uid,

@@ -18,6 +18,23 @@ void for_each_group(Visitor visit) {
 
 }  // namespace
 
+Acl OwnershipGroup::get_acl(AclKind kind) const {
+  if (!has_acl(kind)) return {};
+  if (kind == AclKind::default_acl) return extension->default_acl;
+  const auto get_bits = [&](unsigned shift) {
+    return static_cast<std::uint8_t>((unsigned{mode} >> shift) & 7U);
+  };
+  Acl acl{{AclTag::owner, get_bits(6)}};
+  acl.insert(acl.end(), extension->group_class_entries.begin(), extension->group_class_entries.end());
+  acl.insert(acl.end(), {{AclTag::mask, get_bits(3)}, {AclTag::other, get_bits(0)}});
+  return acl;
+}
+
+void OwnershipGroup::set_extension(OwnershipExtension value) {
+  extension =
+      value == OwnershipExtension{} ? nullptr : std::make_shared<const OwnershipExtension>(std::move(value));
+}
+
 Groups Attributes::get_groups() const {
   Groups groups = Groups::none;
   for_each_group([&](Groups group, auto member) {

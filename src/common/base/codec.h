@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "fieldlock/types.h"
 
 namespace fieldlock {
 
@@ -60,6 +61,10 @@ constexpr std::size_t count_required_fields() {
     return HasOptionalLastField<Value> ? field_count - 1 : field_count;
   }
 }
+
+/// Set in the encoded mode of an OwnershipGroup if its extension follows. So a group without one, which many
+/// rows nest, keeps the encoding of the releases that had none.
+inline constexpr std::uint16_t ownership_extension_flag = 010000;
 
 /// The output of a dry run, which is an upper bound of the encoded size.
 struct SizeBound {
@@ -141,6 +146,10 @@ Output write(Output output, const Value& value) {
     return output.put(value.size()).put(std::string_view{value});
   } else if constexpr (std::same_as<Value, SharedBytes>) {
     return write(output, value ? std::string_view{*value} : std::string_view{});
+  } else if constexpr (std::same_as<Value, OwnershipGroup>) {
+    const unsigned mode = value.mode | (value.extension ? unsigned{ownership_extension_flag} : 0U);
+    output = write(output.put(value.uid).put(value.gid).put(mode), value.ctime_ns);
+    return value.extension ? write(output, *value.extension) : output;
   } else if constexpr (is_instance<Value, std::chrono::duration>) {
     return write(output, value.count());
   } else if constexpr (is_instance<Value, std::chrono::time_point>) {
@@ -223,6 +232,8 @@ class Decoder {
       return read_converted<Length>([&](Length length) { value = take(length.byte_count); });
     } else if constexpr (std::same_as<Value, SharedBytes>) {
       return read_converted<std::string>([&](std::string bytes) { value = share_bytes(std::move(bytes)); });
+    } else if constexpr (std::same_as<Value, OwnershipGroup>) {
+      return read_ownership(value);
     } else if constexpr (is_instance<Value, std::chrono::duration>) {
       return read_converted<typename Value::rep>([&](auto count) { value = Value{count}; });
     } else if constexpr (is_instance<Value, std::chrono::time_point>) {
@@ -277,6 +288,16 @@ class Decoder {
     } else {
       return read_fields(value, std::make_index_sequence<FieldCount>{});
     }
+  }
+
+  bool read_ownership(std::same_as<OwnershipGroup> auto& value) {
+    value.extension.reset();
+    if (!read(value.uid) || !read(value.gid) || !read(value.mode) || !read(value.ctime_ns)) return false;
+    if ((value.mode & codec_detail::ownership_extension_flag) == 0) [[likely]]
+      return true;
+    value.mode ^= codec_detail::ownership_extension_flag;
+    return read_converted<OwnershipExtension>(
+        [&](OwnershipExtension extension) { value.set_extension(std::move(extension)); });
   }
 
   bool read_varint(std::uint64_t& value) {

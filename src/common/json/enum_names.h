@@ -39,6 +39,10 @@ inline constexpr auto enum_names<XattrCondition> = std::to_array<EnumName<XattrC
     {{XattrCondition::any, "any"}, {XattrCondition::create, "create"}, {XattrCondition::replace, "replace"}});
 
 template <>
+inline constexpr auto enum_names<AclKind> =
+    std::to_array<EnumName<AclKind>>({{AclKind::access, "access"}, {AclKind::default_acl, "default"}});
+
+template <>
 inline constexpr auto enum_names<ServerState> =
     std::to_array<EnumName<ServerState>>({{ServerState::up, "up"},
                                           {ServerState::catching_up, "catching_up"},

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/json/text.h"
+#include "fieldlock/acl.h"
 
 namespace fieldlock {
 namespace {
@@ -99,6 +100,14 @@ void JsonReader::convert(const json& json, std::string_view key, FencingToken& v
   std::uint64_t number = 0;
   convert(json, key, number);
   value = FencingToken{number};
+}
+
+void JsonReader::convert(const json& json, std::string_view key, Acl& value) {
+  std::string text;
+  convert(json, key, text);
+  auto acl = parse_acl(text);
+  if (!acl) throw JsonError{fmt::format("key \"{}\": {}", key, acl.error())};
+  value = std::move(*acl);
 }
 
 void JsonReader::convert(const json& json, std::string_view key, Groups& value) {

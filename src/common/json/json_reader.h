@@ -63,6 +63,7 @@ class JsonReader {
   static void convert(const nlohmann::json& json, std::string_view key, FencingToken& value);
   static void convert(const nlohmann::json& json, std::string_view key, Groups& value);
   static void convert(const nlohmann::json& json, std::string_view key, TimeUpdate& value);
+  static void convert(const nlohmann::json& json, std::string_view key, Acl& value);
 
   template <std::integral Integer>
   static void convert(const nlohmann::json& json, std::string_view key, Integer& value) {

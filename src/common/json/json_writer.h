@@ -10,6 +10,7 @@
 
 #include "common/json/enum_names.h"
 #include "common/json/text.h"
+#include "fieldlock/acl.h"
 
 namespace fieldlock {
 
@@ -76,6 +77,8 @@ class JsonWriter {
   }
 
   void write_value(FencingToken token) { write_value(std::to_underlying(token)); }
+
+  void write_value(const Acl& acl) { write_value(format_acl(acl)); }
 
   void write_value(Groups groups) {
     begin_array();

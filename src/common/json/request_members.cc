@@ -50,9 +50,12 @@ void read_field(JsonReader& reader, std::string_view key, bool /*is_required*/, 
   read_field(reader, key, !has_base, location.path);
 }
 
-/// The keys of special files and exchanges are written only for those.
+/// The keys of special files, umasks and exchanges are written only for those.
 template <class Request>
 bool is_written(const Request& request, std::string_view key) {
+  if constexpr (requires { request.umask; }) {
+    if (key == "umask") return request.umask != 0;
+  }
   if constexpr (std::same_as<Request, Create>)
     return request.type != FileType::file || (key != "type" && key != "device_number");
   if constexpr (std::same_as<Request, Rename>) return request.should_exchange || key != "exchange";
@@ -63,6 +66,9 @@ template <class Request>
 void check_ranges(const Request& request) {
   if constexpr (requires { request.mode; }) {
     if (request.mode > 07777) JsonReader::reject_value("mode", "an integer from 0 to 4095 (octal 7777)");
+  }
+  if constexpr (requires { request.umask; }) {
+    if (request.umask > 0777) JsonReader::reject_value("umask", "an integer from 0 to 511 (octal 777)");
   }
   if constexpr (requires { request.mask; }) {
     if (request.mask > 7) JsonReader::reject_value("mask", "an integer from 0 to 7");

@@ -43,13 +43,19 @@ template <class Request>
 inline constexpr auto schema = nullptr;
 
 template <>
-inline constexpr auto schema<Create> =
-    Schema{"create", Effect::mutation, allow("mode", &Create::mode), allow("type", &Create::type),
-           allow("device_number", &Create::device_number)};
+inline constexpr auto schema<Create> = Schema{"create",
+                                              Effect::mutation,
+                                              allow("mode", &Create::mode),
+                                              allow("type", &Create::type),
+                                              allow("device_number", &Create::device_number),
+                                              allow("umask", &Create::umask)};
 template <>
-inline constexpr auto schema<Mkdir> =
-    Schema{"mkdir", Effect::mutation, allow("mode", &Mkdir::mode), allow("fragments", &Mkdir::fragment_count),
-           allow("servers", &Mkdir::server_count)};
+inline constexpr auto schema<Mkdir> = Schema{"mkdir",
+                                             Effect::mutation,
+                                             allow("mode", &Mkdir::mode),
+                                             allow("fragments", &Mkdir::fragment_count),
+                                             allow("servers", &Mkdir::server_count),
+                                             allow("umask", &Mkdir::umask)};
 template <>
 inline constexpr auto schema<Symlink> =
     Schema{"symlink", Effect::mutation, require("target", &Symlink::target)};
@@ -62,6 +68,9 @@ template <>
 inline constexpr auto schema<Totals> = Schema{"totals", Effect::read};
 template <>
 inline constexpr auto schema<Chmod> = Schema{"chmod", Effect::mutation, require("mode", &Chmod::mode)};
+template <>
+inline constexpr auto schema<SetAcl> =
+    Schema{"set_acl", Effect::mutation, require("acl", &SetAcl::acl), allow("kind", &SetAcl::kind)};
 template <>
 inline constexpr auto schema<Chown> = Schema{"chown", Effect::mutation, allow("new_uid", &Chown::uid),
                                              allow("new_gid", &Chown::gid), allow("follow", &Chown::follow)};

@@ -2,6 +2,7 @@
 #include <type_traits>
 #include <variant>
 
+#include "common/base/acl_rules.h"
 #include "common/json/json_reader.h"
 #include "common/json/json_writer.h"
 #include "common/json/members.h"
@@ -19,6 +20,8 @@ void describe_attributes(Members& members, AttributesType& attributes) {
     members.map("uid", group.uid);
     members.map("gid", group.gid);
     members.map("mode", group.mode);
+    members.map_acl("acl", group, AclKind::access);
+    members.map_acl("default_acl", group, AclKind::default_acl);
     members.map_detail("ownership_ctime_ns", group.ctime_ns);
   });
   members.map_group("link_count", attributes.link, [&](auto& group) {
@@ -99,6 +102,9 @@ struct MemberWriter {
   void map_detail(std::string_view key, const auto& value) const {
     if (format == LineFormat::history) map(key, value);
   }
+  void map_acl(std::string_view key, const OwnershipGroup& group, AclKind kind) const {
+    map_optional(key, group.get_acl(kind));
+  }
   static void map_group(std::string_view /*identifying_key*/, const auto& group, auto describe) {
     if (group) describe(*group);
   }
@@ -121,6 +127,12 @@ struct MemberReader {
   void map_derived(std::string_view key, auto value) const { map_optional(key, value); }
   void map_optional(std::string_view key, auto& value) const { reader->read_optional(key, value); }
   void map_detail(std::string_view key, auto& value) const { map_optional(key, value); }
+  void map_acl(std::string_view key, OwnershipGroup& group, AclKind kind) const {
+    Acl acl;
+    if (!reader->read_optional(key, acl)) return;
+    if (validate_acl(acl) != Status::ok) JsonReader::reject_value(key, "a complete and sorted ACL");
+    store_acl(group, kind, acl);
+  }
   void map_group(std::string_view identifying_key, auto& group, auto describe) const {
     if (reader->find(identifying_key) != nullptr) describe(group.emplace());
   }

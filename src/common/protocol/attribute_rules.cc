@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/acl_rules.h"
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 
@@ -11,6 +12,30 @@ std::uint16_t clear_privilege_bits(const Credentials& credentials, const Ownersh
   const bool keeps_setgid = (ownership.mode & group_execute_bit) == 0 &&
                             (is_root(credentials) || is_group_member(credentials, ownership.gid));
   return ownership.mode & static_cast<std::uint16_t>(~(keeps_setgid ? setuid_bit : setuid_bit | setgid_bit));
+}
+
+OwnershipGroup make_new_ownership(const Credentials& credentials, const OwnershipGroup& directory,
+                                  FileType type, std::uint32_t mode, std::uint32_t umask) {
+  OwnershipGroup ownership{credentials.uid, credentials.gid};
+  if (type == FileType::directory) mode &= ~unsigned{setuid_bit | setgid_bit};
+  if ((directory.mode & setgid_bit) != 0) {
+    ownership.gid = directory.gid;
+    if (type == FileType::directory) {
+      mode |= setgid_bit;
+    } else if ((mode & group_execute_bit) != 0 && !is_root(credentials) &&
+               !is_group_member(credentials, ownership.gid)) {
+      mode &= ~unsigned{setgid_bit};
+    }
+  }
+  std::uint32_t permitted_bits = ~umask & 0777U;
+  if (directory.has_acl(AclKind::default_acl) && type != FileType::symlink) {
+    const Acl& inherited = directory.extension->default_acl;
+    store_acl(ownership, AclKind::access, inherited);
+    if (type == FileType::directory) store_acl(ownership, AclKind::default_acl, inherited);
+    permitted_bits = ownership.mode;
+  }
+  ownership.mode = mode & (07000U | permitted_bits);
+  return ownership;
 }
 
 Status change_mode(const Credentials& credentials, FileType type, OwnershipGroup& ownership,
@@ -23,10 +48,23 @@ Status change_mode(const Credentials& credentials, FileType type, OwnershipGroup
   return Status::ok;
 }
 
+Status change_acl(const Credentials& credentials, FileType type, OwnershipGroup& ownership, AclKind kind,
+                  const Acl& acl) {
+  if (type == FileType::symlink) return Status::not_supported;
+  if (kind == AclKind::default_acl && type != FileType::directory)
+    return acl.empty() ? Status::ok : Status::access_denied;
+  if (!is_owner_or_root(credentials, ownership)) return Status::not_permitted;
+  store_acl(ownership, kind, acl);
+  // The new mode loses the setgid bit as in a chmod.
+  return kind == AclKind::access && !acl.empty() ? change_mode(credentials, type, ownership, ownership.mode)
+                                                 : Status::ok;
+}
+
 Status change_owner(const Credentials& credentials, FileType type, OwnershipGroup& ownership,
                     std::optional<std::uint32_t> uid, std::optional<std::uint32_t> gid) {
-  OwnershipGroup changed{uid.value_or(ownership.uid), gid.value_or(ownership.gid), ownership.mode,
-                         ownership.ctime_ns};
+  OwnershipGroup changed = ownership;
+  changed.uid = uid.value_or(ownership.uid);
+  changed.gid = gid.value_or(ownership.gid);
   if (type != FileType::directory) changed.mode = clear_privilege_bits(credentials, ownership);
   if (!is_root(credentials)) {
     const bool needs_owner = uid || gid || changed.mode != ownership.mode;

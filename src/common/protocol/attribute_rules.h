@@ -16,8 +16,16 @@ namespace fieldlock {
 [[nodiscard]] std::uint16_t clear_privilege_bits(const Credentials& credentials,
                                                  const OwnershipGroup& ownership);
 
+/// Returns the ownership, without a ctime, of an inode that is created in `directory`.
+[[nodiscard]] OwnershipGroup make_new_ownership(const Credentials& credentials,
+                                                const OwnershipGroup& directory, FileType type,
+                                                std::uint32_t mode, std::uint32_t umask);
+
 [[nodiscard]] Status change_mode(const Credentials& credentials, FileType type, OwnershipGroup& ownership,
                                  std::uint32_t mode);
+/// `acl` must be valid.
+[[nodiscard]] Status change_acl(const Credentials& credentials, FileType type, OwnershipGroup& ownership,
+                                AclKind kind, const Acl& acl);
 [[nodiscard]] Status change_owner(const Credentials& credentials, FileType type, OwnershipGroup& ownership,
                                   std::optional<std::uint32_t> uid, std::optional<std::uint32_t> gid);
 [[nodiscard]] Status check_times_access(const Credentials& credentials, FileType type,

@@ -34,11 +34,13 @@ struct CreateOperation {
   FileType type = FileType::file;
   std::uint64_t device_number = 0;
   FileCreation file_creation = FileCreation::plain;
+  std::uint16_t umask = 0;
 };
 struct MkdirOperation {
   std::uint16_t mode = 0;
   std::uint32_t fragment_count = 0;
   std::uint32_t server_count = 0;
+  std::uint16_t umask = 0;
 };
 struct SymlinkOperation {
   std::string link_target;
@@ -70,6 +72,10 @@ struct RenameOperation {
 
 struct ChmodOperation {
   std::uint16_t mode = 0;
+};
+struct SetAclOperation {
+  Acl acl;
+  AclKind kind = AclKind::access;
 };
 struct ChownOperation {
   std::optional<std::uint32_t> uid;
@@ -176,10 +182,11 @@ struct ContentOperation {
   OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
 };
 
-using Operation = std::variant<CreateOperation, MkdirOperation, SymlinkOperation, LinkOperation,
-                               UnlinkOperation, RmdirOperation, RenameOperation, ChmodOperation,
-                               ChownOperation, SetSizeOperation, SetTimesOperation, SetXattrOperation,
-                               RemoveXattrOperation, LockOperation, UnlockOperation, ContentOperation>;
+using Operation =
+    std::variant<CreateOperation, MkdirOperation, SymlinkOperation, LinkOperation, UnlinkOperation,
+                 RmdirOperation, RenameOperation, ChmodOperation, ChownOperation, SetSizeOperation,
+                 SetTimesOperation, SetXattrOperation, RemoveXattrOperation, LockOperation, UnlockOperation,
+                 ContentOperation, SetAclOperation>;
 
 /// An explicit lock that the client believes it holds. A write to one of `groups` fails with lock_lost unless
 /// the lock is still held under `token`.

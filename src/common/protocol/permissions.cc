@@ -3,6 +3,27 @@
 #include <algorithm>
 
 namespace fieldlock {
+namespace {
+
+/// For a caller other than the owner. Returns nothing if no entry of the group class applies to it.
+std::optional<bool> check_group_class(const Credentials& credentials, const OwnershipGroup& ownership,
+                                      std::uint32_t access_mask) {
+  const std::uint32_t acl_mask = (unsigned{ownership.mode} >> 3U) & 7U;
+  std::optional<bool> is_permitted;
+  // The users precede the groups.
+  for (const AclEntry& entry : ownership.extension->group_class_entries) {
+    const bool has_permissions = (entry.permissions & acl_mask & access_mask) == access_mask;
+    if (entry.tag == AclTag::user) {
+      if (entry.id == credentials.uid) return has_permissions;
+    } else if (is_group_member(credentials, entry.tag == AclTag::group ? entry.id : ownership.gid)) {
+      if (has_permissions) return true;
+      is_permitted = false;
+    }
+  }
+  return is_permitted;
+}
+
+}  // namespace
 
 bool is_group_member(const Credentials& credentials, std::uint32_t gid) {
   return credentials.gid == gid || std::ranges::count(credentials.supplementary_gids, gid) != 0;
@@ -17,6 +38,10 @@ bool has_access(const Credentials& credentials, FileType type, const OwnershipGr
   unsigned shift = 0;
   if (credentials.uid == ownership.uid) {
     shift = 6;
+  } else if (ownership.has_acl(AclKind::access) && (mode & 070U) != 0) {
+    // Linux skips an ACL whose mask is empty.
+    if (const auto is_permitted = check_group_class(credentials, ownership, access_mask))
+      return *is_permitted;
   } else if (is_group_member(credentials, ownership.gid)) {
     shift = 3;
   }

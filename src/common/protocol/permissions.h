@@ -28,7 +28,8 @@ inline bool is_owner_or_root(const Credentials& credentials, const OwnershipGrou
 
 [[nodiscard]] bool is_group_member(const Credentials& credentials, std::uint32_t gid);
 
-/// `access_mask` is a sum of read_access, write_access and execute_access.
+/// `access_mask` is a sum of read_access, write_access and execute_access. One entry of an ACL must grant
+/// all of it, so two calls do not replace one with the sum.
 [[nodiscard]] bool has_access(const Credentials& credentials, FileType type, const OwnershipGroup& ownership,
                               std::uint32_t access_mask);
 

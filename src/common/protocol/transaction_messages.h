@@ -92,6 +92,8 @@ struct OwnershipCondition {
   std::uint32_t uid = 0;
   std::uint32_t gid = 0;
   std::uint16_t mode = 0;  ///< Exactly these special bits, and at least these access bits.
+  /// Zero: the directory has no ACL. Otherwise its ownership group has this change time, so it is unchanged.
+  std::int64_t ctime_ns = 0;
 };
 
 /// Takes the locks that the transaction lacks without waiting, validates the facts and journals the work.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "common/base/acl_rules.h"
 #include "common/base/overloaded.h"
 #include "fieldlock/limits.h"
 
@@ -111,6 +112,9 @@ Status validate_operation(const Operation& operation) {
           },
           [](const MkdirOperation& mkdir) { return validate_layout(mkdir); },
           [](const SymlinkOperation& symlink) { return validate_link_target(symlink.link_target); },
+          [](const SetAclOperation& set) {
+            return set.kind <= AclKind::last ? validate_acl(set.acl) : Status::invalid_argument;
+          },
           [](const SetXattrOperation& set) {
             const Status status = validate_xattr_name(set.xattr.name);
             if (status != Status::ok) return status;

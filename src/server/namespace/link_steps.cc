@@ -63,7 +63,7 @@ InodeId remove_extra_link(Workspace& workspace, InodeId inode, InodeRow& row, st
 InodeRow make_inode(FileType type, InodeId parent, OwnershipGroup ownership, std::int64_t time_ns) {
   ownership.ctime_ns = time_ns;
   // The xattr group's change time stays 0 until its first write, which saves its bytes in most inodes.
-  InodeRow row{.type = type, .ownership = ownership, .link = {1, parent, time_ns}};
+  InodeRow row{.type = type, .ownership = std::move(ownership), .link = {1, parent, time_ns}};
   if (type != FileType::directory) row.size = {0, time_ns, time_ns, time_ns};
   return row;
 }

@@ -139,8 +139,8 @@ std::expected<NameSlot, Status> MutationPlanner::look_up_new_name() {
 }
 
 Status MutationPlanner::check_insertion(const NameSlot& slot) const {
-  const bool is_writable =
-      has_access(get_credentials(), FileType::directory, slot.directory_ownership, write_access);
+  const bool is_writable = has_access(get_credentials(), FileType::directory, slot.directory_ownership,
+                                      write_access | execute_access);
   return is_writable ? Status::ok : Status::access_denied;
 }
 
@@ -186,21 +186,9 @@ void MutationPlanner::erase_entry(const NameSlot& slot, bool is_counted) {
   planner_.add_step(slot.shard, EraseEntryStep{slot.target->inode, slot.target->name, is_counted});
 }
 
-OwnershipGroup MutationPlanner::make_ownership(const NameSlot& slot, FileType type,
-                                               std::uint16_t mode) const {
-  const Credentials& credentials = get_credentials();
-  OwnershipGroup ownership{credentials.uid, credentials.gid,
-                           static_cast<std::uint16_t>(mode & permission_bits)};
-  if (type == FileType::directory) ownership.mode &= static_cast<std::uint16_t>(~(setuid_bit | setgid_bit));
-  if ((slot.directory_ownership.mode & setgid_bit) == 0) return ownership;
-  ownership.gid = slot.directory_ownership.gid;
-  if (type == FileType::directory) {
-    ownership.mode |= setgid_bit;
-  } else if ((mode & group_execute_bit) != 0 && !is_root(credentials) &&
-             !is_group_member(credentials, ownership.gid)) {
-    ownership.mode &= static_cast<std::uint16_t>(~setgid_bit);
-  }
-  return ownership;
+OwnershipGroup MutationPlanner::make_ownership(const NameSlot& slot, FileType type, std::uint16_t mode,
+                                               std::uint16_t umask) const {
+  return make_new_ownership(get_credentials(), slot.directory_ownership, type, mode, umask);
 }
 
 std::expected<LocalInode, Status> MutationPlanner::resolve_inode() {
@@ -237,13 +225,15 @@ void MutationPlanner::lock_for_write(InodeId inode, FileType type, Groups group,
 void MutationPlanner::change_ownership(LocalInode& inode, OwnershipGroup ownership) {
   lock_for_write(inode.id, inode.row.type, Groups::ownership);
   const OwnershipGroup& previous = inode.row.ownership;
-  if (inode.row.type == FileType::directory && ownership.uid == previous.uid &&
-      ownership.gid == previous.gid && ((ownership.mode ^ previous.mode) & ~access_bits) == 0) {
+  // With an ACL, fewer mode bits are no lower bound: under an empty mask, a named user gets the others' bits.
+  if (inode.row.type == FileType::directory && !ownership.has_any_acl() && !previous.has_any_acl() &&
+      ownership.uid == previous.uid && ownership.gid == previous.gid &&
+      ((ownership.mode ^ previous.mode) & ~access_bits) == 0) {
     planner_.keep_permissions(LockKey::for_group(inode.id, Groups::ownership),
                               ownership.mode & previous.mode & access_bits);
   }
   ownership.ctime_ns = advance_ctime(inode.row.ownership.ctime_ns, planner_.get_time_ns());
-  inode.row.ownership = ownership;
+  inode.row.ownership = std::move(ownership);
 }
 
 void MutationPlanner::clear_privileges(LocalInode& inode) {

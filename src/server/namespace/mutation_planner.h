@@ -63,7 +63,8 @@ class MutationPlanner {
 
   [[nodiscard]] OwnershipQuery::Fact read_ownership(InodeId inode);
   /// Returns the ownership of a new inode in the directory of `slot`.
-  [[nodiscard]] OwnershipGroup make_ownership(const NameSlot& slot, FileType type, std::uint16_t mode) const;
+  [[nodiscard]] OwnershipGroup make_ownership(const NameSlot& slot, FileType type, std::uint16_t mode,
+                                              std::uint16_t umask) const;
 
   /// Resolves the target of an operation on attributes, and locks its ownership shared.
   [[nodiscard]] std::expected<LocalInode, Status> resolve_inode();
@@ -111,6 +112,7 @@ Status plan_operation(MutationPlanner& planner, const UnlinkOperation& operation
 Status plan_operation(MutationPlanner& planner, const RmdirOperation& operation);
 Status plan_operation(MutationPlanner& planner, const RenameOperation& operation);
 Status plan_operation(MutationPlanner& planner, const ChmodOperation& operation);
+Status plan_operation(MutationPlanner& planner, const SetAclOperation& operation);
 Status plan_operation(MutationPlanner& planner, const ChownOperation& operation);
 Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operation);
 Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operation);

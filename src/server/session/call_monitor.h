@@ -15,7 +15,7 @@ namespace fieldlock {
 inline constexpr auto operation_names = std::to_array<std::string_view>(
     {"create", "mkdir", "symlink",  "link",      "unlink",    "rmdir",        "rename",
      "chmod",  "chown", "set_size", "set_times", "set_xattr", "remove_xattr", "lock",
-     "unlock", "write", "stat",     "list",      "totals",    "locate"});
+     "unlock", "write", "set_acl",  "stat",      "list",      "totals",       "locate"});
 using OperationIndex = std::uint8_t;
 
 struct OperationMetrics {

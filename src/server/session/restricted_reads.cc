@@ -1,5 +1,6 @@
 #include "server/session/restricted_reads.h"
 
+#include "common/base/acl_rules.h"
 #include "common/base/overloaded.h"
 #include "common/protocol/permissions.h"
 #include "server/session/file_call_checks.h"
@@ -7,17 +8,27 @@
 namespace fieldlock {
 namespace {
 
-bool can_read_xattr(const Principal& principal, FileType type, const OwnershipGroup& ownership,
-                    std::string_view name) {
+/// Returns whether the restricted `principal` can pass the permission check `is_permitted` of an inode.
+bool can_pass_check(const Principal& principal, const OwnershipGroup& ownership, auto is_permitted) {
+  if (principal.role != Role::compute_node) return is_permitted(principal.user);
   // A compute node can act as any owner but root, who can chmod, and as a member of any group but 0 or of
   // none.
-  const auto can_read_as = [&](const Credentials& credentials) {
+  if (ownership.uid != 0) return true;
+  const std::vector<std::uint32_t> uids = list_acl_ids(ownership, AclTag::user);
+  std::vector<std::uint32_t> gids = list_acl_ids(ownership, AclTag::group);
+  gids.push_back(ownership.gid);
+  std::uint32_t other_id = 1;
+  while (std::ranges::count(uids, other_id) != 0 || std::ranges::count(gids, other_id) != 0) ++other_id;
+  return is_permitted({other_id, other_id}) ||
+         std::ranges::any_of(uids, [&](auto uid) { return uid != 0 && is_permitted({uid, other_id}); }) ||
+         std::ranges::any_of(gids, [&](auto gid) { return gid != 0 && is_permitted({other_id, gid}); });
+}
+
+bool can_read_xattr(const Principal& principal, FileType type, const OwnershipGroup& ownership,
+                    std::string_view name) {
+  return can_pass_check(principal, ownership, [&](const Credentials& credentials) {
     return check_xattr_access(credentials, type, ownership, name, read_access) == Status::ok;
-  };
-  if (principal.role != Role::compute_node) return can_read_as(principal.user);
-  const std::uint32_t other_gid = ownership.gid == 1 ? 2 : 1;
-  return ownership.uid != 0 || can_read_as({anonymous_id, other_gid}) ||
-         (ownership.gid != 0 && can_read_as({anonymous_id, ownership.gid}));
+  });
 }
 
 std::vector<InodeId> list_mutated_inodes(const Mutation& mutation) {

@@ -6,6 +6,9 @@ namespace fieldlock {
 
 OwnershipCondition make_ownership_condition(InodeId directory, const OwnershipGroup& ownership,
                                             const Credentials& credentials) {
+  // An ACL can admit a caller whose class has no bits in the mode.
+  if (ownership.has_any_acl())
+    return {directory, ownership.uid, ownership.gid, ownership.mode, ownership.ctime_ns};
   constexpr std::uint16_t access_mask = write_access | execute_access;
   // Only the bits of one class apply to `credentials`: the others', the group's or the owner's.
   OwnershipGroup own_class{ownership.uid, ownership.gid, access_mask};
@@ -28,6 +31,7 @@ bool verify_condition(const OwnershipCondition& condition, Workspace& workspace,
             })
           : find_ownership_or_bound(cache, condition.directory);
   return ownership && ownership->uid == condition.uid && ownership->gid == condition.gid &&
+         (ownership->has_any_acl() ? ownership->ctime_ns : 0) == condition.ctime_ns &&
          (ownership->mode & (condition.mode | ~unsigned{access_bits})) == condition.mode;
 }
 

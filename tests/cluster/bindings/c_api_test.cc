@@ -40,6 +40,19 @@ class CApiTest : public testing::Test {
   fieldlock_buffer buffer_{.data = storage_.data(), .capacity = storage_.size()};
 };
 
+TEST_F(CApiTest, SetsAndReadsAnAcl) {
+  EXPECT_EQ(fieldlock_set_acl(client_, file, "u::rw,u:7:r,g::-,o::-", 0, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_get_acl(client_, file, 0, &buffer_, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_bytes(), "user::rw-,user:7:r--,group::---,mask::r--,other::---");
+  EXPECT_EQ(fieldlock_get_acl(client_, file, FIELDLOCK_DEFAULT_ACL, &buffer_, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(get_bytes(), "");
+  EXPECT_EQ(fieldlock_set_acl(client_, file, "u::rw,g::-,o::-", FIELDLOCK_DEFAULT_ACL, nullptr),
+            FIELDLOCK_EACCES);
+  for (const char* acl : {"u:alice:r", "u:7:r", static_cast<const char*>(nullptr)})
+    EXPECT_EQ(fieldlock_set_acl(client_, file, acl, 0, nullptr), FIELDLOCK_EINVAL);
+  EXPECT_EQ(get_attributes(file).mode, 0640);
+}
+
 TEST(CStatusTest, EnumeratorsMatchNames) {
   const std::vector<std::pair<fieldlock_status, std::string_view>> names{
       {FIELDLOCK_OK, "ok"},

@@ -58,6 +58,19 @@ TEST_F(OperationCommands, ChangeNames) {
   expect_success({"rmdir", "/d"});
 }
 
+TEST_F(OperationCommands, SetAndShowAcls) {
+  expect_success({"mkdir", "/d"});
+  expect_success({"set_acl", "--default", "/d", "u::rwx,g:7:rx,g::-,o::-"});
+  expect_success({"create", "/d/f"});
+  const std::string acl = "user::rw-,group::---,group:7:r-x,mask::r--,other::---";
+  EXPECT_EQ(run_json({"stat", "/d/f"})["acl"], acl);
+  EXPECT_THAT(expect_success({"stat", "/d/f"}), HasSubstr(acl));
+  EXPECT_THAT(expect_success({"ls", "-l", "/d"}), HasSubstr("-rw-r-----+"));
+  expect_failure({"set_acl", "/d/f", "u:7:r"}, "needs the entries");
+  expect_success({"set_acl", "/d/f", ""});
+  EXPECT_FALSE(run_json({"stat", "/d/f"}).contains("acl"));
+}
+
 TEST_F(OperationCommands, UseTheCredentialsOfTheProcess) {
   expect_success({"chmod", "777", "/"});
   ASSERT_EQ(cluster_.run_cli({"create", "/a"}).exit_code, 0);

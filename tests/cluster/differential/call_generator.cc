@@ -42,6 +42,43 @@ GeneratedCall CallGenerator::draw_call() {
   return {.credentials = draw_credentials(), .request = std::move(request)};
 }
 
+GeneratedCall CallGenerator::draw_call_with_acls() {
+  if (draw_percent(15)) {
+    const AclKind kind = draw_from({AclKind::access, AclKind::access, AclKind::default_acl});
+    const FileType type =
+        kind == AclKind::default_acl || draw_percent(50) ? FileType::directory : draw_file_type();
+    AnyRequest request = SetAcl{draw_existing_path(type), draw_acl(), kind};
+    return {.credentials = draw_credentials(), .request = std::move(request)};
+  }
+  GeneratedCall call = draw_call();
+  std::visit(
+      [&](auto& request) {
+        if constexpr (requires { request.umask; })
+          request.umask = draw_from<std::uint32_t>({0, 02, 022, 077});
+      },
+      call.request);
+  return call;
+}
+
+Acl CallGenerator::draw_acl() {
+  Acl acl;
+  if (draw_percent(15)) return acl;
+  const auto add_entry = [&](AclTag tag, std::uint32_t id = 0) {
+    acl.push_back({tag, static_cast<std::uint8_t>(draw_percent(45) ? 7 : draw_below(8)), id});
+  };
+  for (const AclTag tag : {AclTag::owner, AclTag::owning_group, AclTag::other}) add_entry(tag);
+  for (const std::uint32_t uid : {1000, 1001, 1002}) {
+    if (draw_percent(25)) add_entry(AclTag::user, uid);
+  }
+  for (const std::uint32_t gid : {100, 200, 300}) {
+    if (draw_percent(45)) add_entry(AclTag::group, gid);
+  }
+  if (draw_percent(60)) add_entry(AclTag::mask);
+  // As in draw_mode, for fs.protected_symlinks: an ACL keeps the sticky bit.
+  if (has_protected_symlinks_) std::ranges::find(acl, AclTag::other, &AclEntry::tag)->permissions &= 5U;
+  return acl;
+}
+
 Credentials CallGenerator::draw_credentials() {
   const std::array<Credentials, 4> users{
       {{0, 0, {}}, {1000, 100, {200}}, {1001, 200, {}}, {1002, 300, {100, 200}}}};

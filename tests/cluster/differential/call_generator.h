@@ -20,6 +20,8 @@ class CallGenerator {
   CallGenerator(std::uint64_t seed, const KernelTree& tree, std::uint32_t server_count);
 
   [[nodiscard]] GeneratedCall draw_call();
+  /// It also sets ACLs, and gives creates a umask.
+  [[nodiscard]] GeneratedCall draw_call_with_acls();
 
  private:
   using Drawer = AnyRequest (CallGenerator::*)();
@@ -40,6 +42,7 @@ class CallGenerator {
   std::string vary_path(std::string path);
   std::uint32_t draw_mode(bool is_directory);
   std::string draw_xattr_name();
+  Acl draw_acl();
   TimeUpdate draw_time_update();
   Credentials draw_credentials();
 

@@ -192,7 +192,7 @@ std::uint64_t get_first_seed() {
 
 }  // namespace
 
-void compare_with_kernel(Subject& subject, const std::filesystem::path& root, int seed_index) {
+void compare_with_kernel(Subject& subject, const std::filesystem::path& root, int seed_index, CallMix mix) {
   std::filesystem::create_directory(root);
   std::filesystem::permissions(root, std::filesystem::perms{0755});
   if (!can_call_kernel(root)) GTEST_SKIP() << "needs root's capabilities, and xattr support in " << root;
@@ -204,7 +204,8 @@ void compare_with_kernel(Subject& subject, const std::filesystem::path& root, in
   comparison.run_generated_call({.request = SetTimes{"/", {}, {TimeUpdate::Kind::now}}});
   for (int index = 1; index <= call_count; ++index) {
     SCOPED_TRACE(testing::Message() << "seed " << seed << ", call " << index);
-    comparison.run_generated_call(generator.draw_call());
+    comparison.run_generated_call(mix == CallMix::with_acls ? generator.draw_call_with_acls()
+                                                            : generator.draw_call());
     if (index % audit_interval == 0) comparison.audit_tree();
     ASSERT_TRUE(comparison.can_continue());
   }
@@ -216,6 +217,7 @@ void compare_with_kernel(Subject& subject, const std::filesystem::path& root, in
         "ENODATA",    "EBUSY", "ERANGE",   "EOPNOTSUPP"}) {
     EXPECT_TRUE(comparison.get_outcomes().contains(outcome)) << "no call ended with " << outcome;
   }
+  EXPECT_EQ(comparison.get_outcomes().contains("set_acl"), mix == CallMix::with_acls);
 }
 
 }  // namespace fieldlock::differential

@@ -9,6 +9,8 @@ namespace fieldlock::differential {
 
 inline constexpr std::uint32_t server_count = 3;
 
+enum class CallMix : std::uint8_t { standard, with_acls };
+
 /// A way to reach an empty cluster of `server_count` servers.
 class Subject {
  public:
@@ -24,6 +26,7 @@ class Subject {
 
 /// Applies seeded random calls to `subject` and to the new local directory `root`, and fails the test for
 /// each result that differs. DIFFERENTIAL_SEED=N adds N to `seed_index`.
-void compare_with_kernel(Subject& subject, const std::filesystem::path& root, int seed_index);
+void compare_with_kernel(Subject& subject, const std::filesystem::path& root, int seed_index,
+                         CallMix mix = CallMix::standard);
 
 }  // namespace fieldlock::differential

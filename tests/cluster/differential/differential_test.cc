@@ -46,6 +46,12 @@ TEST_P(Differential, AgreesWithTheKernel) {
   compare_with_kernel(subject, cluster.get_temporary_directory() / "kernel", GetParam());
 }
 
+TEST_P(Differential, AgreesWithTheKernelOnAcls) {
+  const TestCluster cluster{{.server_count = server_count}};
+  LibrarySubject subject{cluster};
+  compare_with_kernel(subject, cluster.get_temporary_directory() / "kernel", GetParam(), CallMix::with_acls);
+}
+
 /// Older kernels report ENOTDIR here, so the comparison alone would not detect that error on them.
 TEST(RenameErrors, AncestryPrecedesTheTrailingSlash) {
   const TestCluster cluster{{.server_count = 1}};

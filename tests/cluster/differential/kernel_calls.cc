@@ -14,6 +14,7 @@
 #include <sstream>
 #include <system_error>
 
+#include "common/base/acl_rules.h"
 #include "common/net/descriptor.h"
 #include "common/protocol/type_bits.h"
 
@@ -57,6 +58,19 @@ Result<std::string> read_bytes(auto fill) {
   return bytes;
 }
 
+void read_acls(const char* path, OwnershipGroup& ownership) {
+  for (const AclKind kind : {AclKind::access, AclKind::default_acl}) {
+    const std::string name{get_acl_xattr_name(kind)};
+    const Result<std::string> value = read_bytes(std::bind_front(::getxattr, path, name.c_str()));
+    if (!value) continue;
+    const Acl acl = decode_acl_xattr(*value).value();
+    const std::uint16_t mode = ownership.mode;
+    store_acl(ownership, kind, acl);
+    if (ownership.mode != mode || ownership.get_acl(kind) != acl)
+      throw std::runtime_error{"the ACL disagrees with the mode"};
+  }
+}
+
 timespec convert_time_update(const TimeUpdate& update) {
   if (update.kind == TimeUpdate::Kind::keep) return {.tv_nsec = UTIME_OMIT};
   if (update.kind == TimeUpdate::Kind::now) return {.tv_nsec = UTIME_NOW};
@@ -64,6 +78,7 @@ timespec convert_time_update(const TimeUpdate& update) {
 }
 
 Result<AnyReply> run_call(const Create& request) {
+  ::umask(request.umask);
   if (request.type != FileType::file) {
     return convert_creation(
         ::mknod(get_path(request), get_type_bits(request.type) | request.mode, request.device_number),
@@ -73,6 +88,7 @@ Result<AnyReply> run_call(const Create& request) {
   return convert_creation(file.get(), get_path(request));
 }
 Result<AnyReply> run_call(const Mkdir& request) {
+  ::umask(request.umask);
   return convert_creation(::mkdir(get_path(request), request.mode), get_path(request));
 }
 Result<AnyReply> run_call(const Symlink& request) {
@@ -81,7 +97,15 @@ Result<AnyReply> run_call(const Symlink& request) {
 Result<AnyReply> run_call(const Stat& request) {
   struct stat status{};
   if (::fstatat(AT_FDCWD, get_path(request), &status, get_follow_flags(request)) < 0) return convert_errno();
-  return StatReply{.attributes = convert_stat(status), .device_number = status.st_rdev};
+  StatReply reply{.attributes = convert_stat(status), .device_number = status.st_rdev};
+  if (!S_ISLNK(status.st_mode)) read_acls(get_path(request), *reply.attributes.ownership);
+  return reply;
+}
+Result<AnyReply> run_call(const SetAcl& request) {
+  const std::string name{get_acl_xattr_name(request.kind)};
+  if (request.acl.empty()) return convert_result(::removexattr(get_path(request), name.c_str()));
+  const std::string value = encode_acl_xattr(normalize_acl(request.acl));
+  return convert_result(::setxattr(get_path(request), name.c_str(), value.data(), value.size(), 0));
 }
 Result<AnyReply> run_call(const Access& request) {
   return convert_result(::faccessat(AT_FDCWD, get_path(request), static_cast<int>(request.mask), AT_EACCESS),
@@ -121,7 +145,8 @@ Result<AnyReply> run_call(const ListXattr& request) {
   ListXattrReply reply;
   std::istringstream stream{*bytes};
   for (std::string name; std::getline(stream, name, '\0');) {
-    if (name != "security.selinux") reply.names.push_back(name);
+    // A stat has the ACLs.
+    if (name != "security.selinux" && !parse_acl_xattr_name(name)) reply.names.push_back(name);
   }
   return reply;
 }

@@ -5,6 +5,7 @@
 #include "cluster/maintenance/maintenance_support.h"
 #include "common/base/codec.h"
 #include "common/base/ids.h"
+#include "fieldlock/acl.h"
 #include "fieldlock/file_locks.h"
 
 namespace fieldlock {
@@ -85,12 +86,14 @@ class BackupTest : public testing::Test {
 
   void create_tree() {
     const TimeUpdate time{TimeUpdate::Kind::value, 1234};
+    const Acl acl = parse_acl("u::rwx,u:7:r,g::-,o::-").value();
     for (const AnyRequest& request : std::vector<AnyRequest>{
              Mkdir{"/split"}, Mkdir{"/wide", 0750, 8}, Mkdir{"/wide/deep"}, Create{"/wide/deep/f"},
              SetSize{"/wide/deep/f", 4096}, Link{"/wide/deep/f", "/wide/second"}, Create{"/moved"},
              SetSize{"/moved", 77}, Rename{"/moved", "/wide/deep/moved"}, Symlink{"/wide/s", "deep/f"},
              SetXattr{"/wide/second", "user.a", std::string(60'000, 'v')}, SetXattr{"/", "user.root", "r"},
-             Chown{"/wide/deep", 5, 6}, Chmod{"/", 0711}, SetTimes{"/wide", time, time},
+             Chown{"/wide/deep", 5, 6}, SetAcl{"/wide/second", acl},
+             SetAcl{"/wide", acl, AclKind::default_acl}, Chmod{"/", 0711}, SetTimes{"/wide", time, time},
              Lock{"/wide/second"}}) {
       take_value(client.execute(request));
     }

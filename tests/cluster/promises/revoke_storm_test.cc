@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cluster/promises/holders.h"
+#include "fieldlock/acl.h"
 
 namespace fieldlock {
 namespace {
@@ -75,7 +76,7 @@ class RevokeStormTest : public ScenarioTest {
     acquire_grants();
     disable_holders();
     const TimePoint start_time = BootClock::now();
-    std::future<TimePoint> chmod = start_call(writer, Chmod{inode, new_mode});
+    std::future<TimePoint> chmod = start_call(writer, change);
     during_chmod();
     print_duration("longest create in the directory meanwhile", run_bystander(chmod));
     const TimePoint end_time = chmod.get();
@@ -90,6 +91,7 @@ class RevokeStormTest : public ScenarioTest {
   const std::size_t stuck_count = select_size(5, 100);
   const std::string path = create_directory_on(authority);
   const InodeId inode = take_value(admin.stat(path, Groups::link)).attributes.inode;
+  AnyRequest change = Chmod{inode, new_mode};
   Client writer = cluster.open_session(0);
   Client bystander = cluster.open_session(0);
   std::vector<Client> healthy_holders;
@@ -104,6 +106,14 @@ TEST_F(RevokeStormTest, ChmodEndsAfterEveryGrant) {
   const std::uint64_t revoked_count = count_revoked_grants();
   fmt::print("measured: revoked grants: {}\n", revoked_count);
   EXPECT_GT(revoked_count, 0U);
+}
+
+TEST_F(RevokeStormTest, AnAclThatWithdrawsAccessEndsAfterEveryGrant) {
+  change = SetAcl{inode, parse_acl("u::rwx,u:7:-,g::rx,o::x").value()};
+  run_storm([] {});
+  for (Client& client : healthy_holders)
+    ASSERT_EQ(get_result_status(client.call(Access{path, 1}, {.credentials = {7, 7}})),
+              Status::access_denied);
 }
 
 TEST_F(RevokeStormTest, ChmodEndsAfterEveryGrantDespiteACrashOfTheAuthority) {

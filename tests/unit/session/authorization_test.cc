@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "common/base/acl_rules.h"
+#include "fieldlock/acl.h"
 #include "server/session/restricted_reads.h"
 #include "unit/session/session_fixture.h"
 
@@ -40,6 +42,18 @@ TEST_F(AuthorizationTest, RestrictsAssertedCredentials) {
             encode(Credentials{anonymous_id, anonymous_id, {5, anonymous_id}}));
   EXPECT_EQ(forward_credentials(3, {.role = Role::single_user, .user = {7, 8, {9}}}),
             encode(Credentials{7, 8, {9}}));
+}
+
+TEST_F(AuthorizationTest, AComputeNodeReadsTheXattrsThatAnAclOpensToAnyUser) {
+  const auto read_value = [](std::string_view acl) {
+    OwnershipGroup ownership;
+    store_acl(ownership, AclKind::access, normalize_acl(parse_acl(acl).value()));
+    return filter_xattrs({Role::compute_node}, ownership).at(0).value;
+  };
+  EXPECT_EQ(read_value("u::rw,u:7:r,g::-,o::-"), "value");
+  EXPECT_EQ(read_value("u::rw,g:7:r,g::-,o::-"), "value");
+  EXPECT_EQ(read_value("u::rw,u:1:-,u:65534:-,g:2:-,g::r,o::r"), "value");
+  EXPECT_EQ(read_value("u::rw,u:7:w,g:0:r,g::r,o::-"), "");
 }
 
 TEST_F(AuthorizationTest, BindsTheClientIdToTheCertificate) {

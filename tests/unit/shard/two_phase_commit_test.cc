@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include "common/base/acl_rules.h"
+#include "fieldlock/acl.h"
 #include "server/namespace/rows.h"
 #include "server/namespace/step_applier.h"
 #include "server/shard/read_service.h"
@@ -342,6 +344,27 @@ TEST_F(TwoPhaseCommitTest, AParticipantRepeatsThePermissionCheckOfAStagedTransac
   }
   cache.ownership = {1, 2, 0030};
   EXPECT_EQ(prepare(id, conditions), Vote::prepared);
+}
+
+TEST_F(TwoPhaseCommitTest, AParticipantNoticesEveryChangeOfAnAcl) {
+  const auto make_ownership = [](std::int64_t ctime_ns, std::string_view acl,
+                                 AclKind kind = AclKind::access) {
+    OwnershipGroup ownership{1, 2, 0777, ctime_ns};
+    store_acl(ownership, kind, normalize_acl(parse_acl(acl).value()));
+    return ownership;
+  };
+  const auto prepare_under = [&](const OwnershipGroup& planned, const OwnershipGroup& current) {
+    cache.ownership = current;
+    return prepare(id, {make_ownership_condition(make_inode_id(ShardId{1}, ShardId{1}, 5), planned, {3, 3})});
+  };
+  const OwnershipGroup admitting = make_ownership(10, "u::rwx,u:3:rwx,g::-,o::-");
+  EXPECT_EQ(prepare_under(admitting, make_ownership(11, "u::rwx,u:4:rwx,g::-,o::-")), Vote::unverified);
+  EXPECT_EQ(prepare_under(admitting, {1, 2, 0770, 11}), Vote::unverified);
+  const OwnershipGroup open{1, 2, 0777, 10};
+  EXPECT_EQ(prepare_under(open, make_ownership(11, "u::rwx,u:3:-,g::rwx,o::rwx")), Vote::unverified);
+  EXPECT_EQ(prepare_under(open, make_ownership(11, "u::rwx,g::-,o::-", AclKind::default_acl)),
+            Vote::unverified);
+  EXPECT_EQ(prepare_under(admitting, admitting), Vote::prepared);
 }
 
 TEST_F(TwoPhaseCommitTest, AContributorWaitsOnlyForTransactionsThatMayBeAcknowledged) {
