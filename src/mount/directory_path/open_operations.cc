@@ -117,10 +117,11 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
                    fuse_file_info* info) {
   const InodeId directory{number};
   const WriterId writer = (get_access_mask(info->flags) & write_access) != 0 ? make_writer_id() : WriterId{};
-  Creation creation{.call = {.location = {directory, name}, .mode = mode, .writer = writer},
-                    .options = request.get_caller_options(),
-                    .info = *info,
-                    .attributes = request.make_new_attributes({}, FileType::file, mode, directory)};
+  Creation creation{
+      .call = {.location = {directory, name}, .mode = mode, .writer = writer, .umask = request.get_umask()},
+      .options = request.get_caller_options(),
+      .info = *info,
+      .attributes = request.make_new_attributes({}, FileType::file, mode, directory)};
   send_create(request, std::move(creation));
 }
 

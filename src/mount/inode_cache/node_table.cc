@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/acl_rules.h"
 #include "mount/inode_cache/placeholder_inodes.h"
 
 namespace fieldlock::mount {
@@ -16,9 +17,8 @@ void update_attributes(Node& node, const Attributes& attributes) {
   }
   const auto& previous = node.attributes.ownership;
   const auto& next = attributes.ownership;
-  if (previous && next &&
-      (previous->mode != next->mode || previous->uid != next->uid || previous->gid != next->gid))
-    ++node.ownership_version;
+  if (previous && next && !previous->equals_except_ctime(*next)) ++node.ownership_version;
+  if (next && next->has_acl(AclKind::access)) node.has_had_access_acl = true;
   node.attributes.inode = attributes.inode;
   node.attributes.type = attributes.type;
   node.attributes.copy_groups(attributes, Groups::all - Groups::xattr);
@@ -31,13 +31,19 @@ void NodeTable::record_gid(std::uint32_t gid) {
   gids_.insert(gid);
 }
 
+void NodeTable::record_gids(const Attributes& attributes) {
+  if (!attributes.ownership) return;
+  record_gid(attributes.ownership->gid);
+  for (const std::uint32_t gid : list_acl_ids(*attributes.ownership, AclTag::group)) record_gid(gid);
+}
+
 void NodeTable::retain_recorded_gids(std::vector<std::uint32_t>& gids) {
   const std::scoped_lock lock{gids_mutex_};
   std::erase_if(gids, [&](std::uint32_t gid) { return !gids_.contains(gid); });
 }
 
 void NodeTable::add_reference(Node node) {
-  if (node.attributes.ownership) record_gid(node.attributes.ownership->gid);
+  record_gids(node.attributes);
   Stripe& stripe = get_stripe(node.attributes.inode);
   const std::scoped_lock lock{stripe.mutex};
   Entry& entry = stripe.entries[node.attributes.inode];
@@ -85,7 +91,7 @@ void NodeTable::clear_content_states() {
 }
 
 std::uint64_t NodeTable::record_attributes(const Attributes& attributes) {
-  if (attributes.ownership) record_gid(attributes.ownership->gid);
+  record_gids(attributes);
   return access_node(attributes.inode, [&](Node& node) {
     update_attributes(node, attributes);
     return node.device_number;
@@ -113,6 +119,12 @@ std::optional<std::uint64_t> NodeTable::find_unconfirmed_version(InodeId inode) 
   const Node& node = position->second.node;
   if (node.confirmed_ownership_version == node.ownership_version) return std::nullopt;
   return node.ownership_version;
+}
+
+bool NodeTable::is_kernel_check_exact(InodeId inode) {
+  return access_node(inode, [](const Node& node) {
+    return node.confirmed_ownership_version == node.ownership_version && !node.has_had_access_acl;
+  });
 }
 
 void NodeTable::confirm_version(InodeId inode, std::uint64_t ownership_version) {

@@ -27,8 +27,11 @@ struct Node {
   bool has_read_final_xattrs = false;   ///< The inode is removed, and `xattrs` may have changed here since.
   std::shared_ptr<void> content_state;  ///< What the ContentPath keeps for a regular file.
   std::shared_ptr<ForcedReply> forced_reply;      ///< The latest. The kernel has applied all earlier ones.
-  std::uint64_t ownership_version = 0;            ///< Counts the changes of the reported mode, uid or gid.
+  std::uint64_t ownership_version = 0;            ///< Counts the changes of the reported ownership.
   std::uint64_t confirmed_ownership_version = 0;  ///< The latest one that the kernel is known to have.
+  /// The kernel reads the mode and the ACL in two requests. So one of its checks can take the mask of a
+  /// removed ACL for the permissions of the group.
+  bool has_had_access_acl = false;
 };
 
 /// The inodes that the kernel refers to. Thread-safe.
@@ -51,9 +54,11 @@ class NodeTable {
 
   /// Returns the ownership version, unless the kernel is known to have it or the inode is unknown.
   [[nodiscard]] std::optional<std::uint64_t> find_unconfirmed_version(InodeId inode);
+  /// Returns whether the kernel's next permission check of `inode` uses the reported ownership.
+  [[nodiscard]] bool is_kernel_check_exact(InodeId inode);
   void confirm_version(InodeId inode, std::uint64_t ownership_version);
 
-  /// Notes a gid that a call may depend on. That includes the gid of every node.
+  /// Notes a gid that a call may depend on. That includes the gids of every node and of its ACL.
   void record_gid(std::uint32_t gid);
   /// Removes the others from `gids`.
   void retain_recorded_gids(std::vector<std::uint32_t>& gids);
@@ -81,6 +86,7 @@ class NodeTable {
     std::unordered_map<InodeId, Entry> entries;
   };
 
+  void record_gids(const Attributes& attributes);
   Stripe& get_stripe(InodeId inode) { return stripes_.at(std::to_underlying(inode) % stripes_.size()); }
 
   std::array<Stripe, 61> stripes_;

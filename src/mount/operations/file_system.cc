@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "common/base/clock.h"
+#include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
 #include "mount/caller/caller_state.h"
@@ -142,16 +143,14 @@ Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint3
   const std::int64_t time_ns = read_wall_time_ns();
   const auto directory =
       file_system.nodes.access_node(parent, [](Node& node) { return node.attributes.ownership; });
-  const bool inherits_group = directory && (directory->mode & setgid_bit) != 0;
-  const std::uint32_t gid = inherits_group ? directory->gid : caller.gid;
-  if (inherits_group && type == FileType::directory) mode |= setgid_bit;
-  Attributes attributes{
-      .inode = inode,
-      .type = type,
-      .ownership =
-          OwnershipGroup{caller.uid, gid, static_cast<std::uint16_t>(mode & permission_bits), time_ns},
-      .link = LinkGroup{.link_count = 1, .parent = parent},
-      .xattr = XattrGroup{}};
+  OwnershipGroup ownership = make_new_ownership(caller, directory.value_or(OwnershipGroup{}), type, mode,
+                                                type == FileType::symlink ? 0 : get_umask());
+  ownership.ctime_ns = time_ns;
+  Attributes attributes{.inode = inode,
+                        .type = type,
+                        .ownership = std::move(ownership),
+                        .link = LinkGroup{.link_count = 1, .parent = parent},
+                        .xattr = XattrGroup{}};
   if (type != FileType::directory) attributes.size = {.mtime_ns = time_ns, .atime_ns = time_ns};
   return attributes;
 }

@@ -195,6 +195,8 @@ struct Request {
     }
   }
 
+  /// Of the caller of a create, a mknod or a mkdir.
+  [[nodiscard]] std::uint32_t get_umask() const { return fuse_req_ctx(handle)->umask; }
   /// Returns the attributes of an inode that this request has created in `parent`, without a further call.
   /// The kernel reports none of them, so the times need not be exact.
   [[nodiscard]] Attributes make_new_attributes(InodeId inode, FileType type, std::uint32_t mode,

@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 
+#include "common/base/acl_rules.h"
 #include "common/protocol/permissions.h"
 #include "mount/caller/caller_state.h"
 #include "mount/operations/file_system.h"
@@ -215,8 +216,13 @@ void look_up_name(const Request& request, const EntryName& name, const CallOptio
 bool has_access_with_any_gids(Credentials credentials, const OwnershipGroup& directory,
                               std::uint32_t access_mask) {
   if (!has_access(credentials, FileType::directory, directory, access_mask)) return false;
-  credentials.supplementary_gids = {directory.gid};
-  return has_access(credentials, FileType::directory, directory, access_mask);
+  std::vector<std::uint32_t> gids = list_acl_ids(directory, AclTag::group);
+  gids.push_back(directory.gid);
+  // If each group passes by itself, so does every set of them.
+  return std::ranges::all_of(gids, [&](std::uint32_t gid) {
+    credentials.supplementary_gids = {gid};
+    return has_access(credentials, FileType::directory, directory, access_mask);
+  });
 }
 
 /// The answer counts only if the directory still has `ownership`, for which the gids did not matter.
@@ -237,7 +243,7 @@ void look_up_without_gids(const Request& request, const EntryName& name, const O
 /// The kernel may have checked `directory` against an earlier mode, unless the current one is confirmed.
 bool can_look_up_as_root(FileSystem& file_system, InodeId directory) {
   return file_system.has_kernel_checks && is_root(file_system.client.get_effective_credentials({})) &&
-         !file_system.nodes.find_unconfirmed_version(directory);
+         file_system.nodes.is_kernel_check_exact(directory);
 }
 
 // Reading the supplementary gids costs more than the rest of a cached lookup, and they rarely decide it.

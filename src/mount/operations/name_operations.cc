@@ -51,8 +51,11 @@ void retain_xattrs(const Request& request, const Location& location) {
 void handle_mknod(const Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                   dev_t device_number) {
   const FileType type = get_file_type(mode);
-  Create call{
-      .location = make_location(directory, name), .mode = mode, .type = type, .device_number = device_number};
+  Create call{.location = make_location(directory, name),
+              .mode = mode,
+              .type = type,
+              .device_number = device_number,
+              .umask = request.get_umask()};
   if (type == FileType::file) request.file_system.contents->prepare_mknod(call);
   const InodeId inode = change_names(request, call).inode;
   request.reply_entry(EntryName{InodeId{directory}, name},
@@ -60,7 +63,10 @@ void handle_mknod(const Request& request, fuse_ino_t directory, const char* name
 }
 
 void handle_mkdir(const Request& request, fuse_ino_t directory, const char* name, mode_t mode) {
-  const InodeId inode = change_names(request, Mkdir{make_location(directory, name), mode}).inode;
+  const InodeId inode = change_names(request, Mkdir{.location = make_location(directory, name),
+                                                    .mode = mode,
+                                                    .umask = request.get_umask()})
+                            .inode;
   request.file_system.directories.add_reference(inode, {InodeId{directory}, name});
   request.reply_entry(EntryName{InodeId{directory}, name},
                       {request.make_new_attributes(inode, FileType::directory, mode, InodeId{directory})});

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/base/acl_rules.h"
 #include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "mount/operations/file_system.h"
@@ -143,7 +144,46 @@ void get_stored_xattr(const Request& request, const GetXattr& call, std::size_t 
       });
 }
 
+/// A removed inode continues in its node.
+OwnershipGroup get_ownership(const Request& request, InodeId inode, const Result<StatReply>& reply) {
+  if (!has_status(reply, Status::stale)) return *check_result(reply).attributes.ownership;
+  return request.file_system.nodes.access_node(inode, [](Node& node) { return *node.attributes.ownership; });
+}
+
+/// The kernel asks for the access ACL in each permission check of a caller other than the owner.
+void get_acl(const Request& request, InodeId inode, AclKind kind, std::size_t max_bytes) {
+  request.call_cluster_async(Stat{inode, Groups::ownership}, request.get_unchecked_options(),
+                             [=](const Request& completed, const Result<StatReply>& reply) {
+                               const Acl acl = get_ownership(completed, inode, reply).get_acl(kind);
+                               if (acl.empty()) return completed.reply_error(ENODATA);
+                               reply_xattr_bytes(completed, encode_acl_xattr(acl), max_bytes);
+                             });
+}
+
+/// An empty `value` removes the ACL. As on a local file system, XATTR_CREATE and XATTR_REPLACE have no
+/// effect.
+void set_acl(const Request& request, InodeId inode, AclKind kind, std::string_view value) {
+  FileSystem& file_system = request.file_system;
+  const std::optional<Acl> decoded = decode_acl_xattr(value);
+  if (!decoded) throw_errno(EINVAL);
+  const Acl acl = normalize_acl(*decoded);
+  // Linux adds no mask.
+  check_status(acl.size() == decoded->size() ? validate_acl(acl) : Status::invalid_argument);
+  const CallOptions options = request.get_caller_options();
+  const Result<EmptyReply> result = request.try_call_cluster(SetAcl{inode, acl, kind}, options);
+  if (has_status(result, Status::stale)) {
+    file_system.nodes.access_node(inode, [&](Node& node) {
+      check_status(
+          change_acl(options.credentials, node.attributes.type, *node.attributes.ownership, kind, acl));
+    });
+  } else {
+    check_result(result);
+  }
+  request.reply_ok();
+}
+
 void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name, std::size_t max_bytes) {
+  if (const auto kind = parse_acl_xattr_name(name)) return get_acl(request, InodeId{inode}, *kind, max_bytes);
   if (name == capability_xattr_name && max_bytes == 0) {
     request.file_system.refresher.wait_for_ownership(InodeId{inode});
     request.file_system.contents->prepare_change(request, InodeId{inode});
@@ -172,12 +212,19 @@ void handle_listxattr(const Request& request, fuse_ino_t inode, std::size_t max_
   for (const std::string& name : call_cluster_or_orphan(request, ListXattr{InodeId{inode}}).names) {
     if (!is_unsupported_xattr(name)) bytes.append(name).push_back('\0');
   }
+  const OwnershipGroup ownership = get_ownership(
+      request, InodeId{inode},
+      request.try_call_cluster(Stat{InodeId{inode}, Groups::ownership}, request.get_unchecked_options()));
+  for (const AclKind kind : {AclKind::access, AclKind::default_acl}) {
+    if (ownership.has_acl(kind)) bytes.append(get_acl_xattr_name(kind)).push_back('\0');
+  }
   reply_xattr_bytes(request, bytes, max_bytes);
 }
 
-// The cluster refuses "system." names, which include the POSIX ACLs.
 void handle_setxattr(const Request& request, fuse_ino_t inode, const char* name, const char* value,
                      std::size_t value_bytes, int flags) {
+  if (const auto kind = parse_acl_xattr_name(name))
+    return set_acl(request, InodeId{inode}, *kind, {value, value_bytes});
   if (is_unsupported_xattr(name)) throw_errno(EOPNOTSUPP);
   XattrCondition condition = XattrCondition::any;
   if (flags == XATTR_CREATE) {
@@ -192,6 +239,7 @@ void handle_setxattr(const Request& request, fuse_ino_t inode, const char* name,
 }
 
 void handle_removexattr(const Request& request, fuse_ino_t inode, const char* name) {
+  if (const auto kind = parse_acl_xattr_name(name)) return set_acl(request, InodeId{inode}, *kind, {});
   call_cluster_or_orphan(request, RemoveXattr{InodeId{inode}, name});
   request.reply_ok();
 }

@@ -79,7 +79,10 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
                    fuse_file_info* info) {
   const InodeId directory{number};
   const CallOptions options = request.get_caller_options();
-  Create call{.location = {directory, name}, .mode = mode, .file_creation = FileCreation::leased};
+  Create call{.location = {directory, name},
+              .mode = mode,
+              .file_creation = FileCreation::leased,
+              .umask = request.get_umask()};
   if (name == tmpfile_name) {
     // The name only selects the shard.
     call.location.path = std::to_string(request.start_time.time_since_epoch().count());

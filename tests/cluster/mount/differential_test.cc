@@ -54,6 +54,12 @@ TEST_F(Mount, AgreesWithTheKernel) {
   compare_with_kernel(subject, kernel_root, /*seed_index=*/0);
 }
 
+TEST_F(Mount, AgreesWithTheKernelOnAcls) {
+  const std::filesystem::path kernel_root = cluster_->get_temporary_directory() / "kernel";
+  MountSubject subject{{first_->get_root(), second_->get_root()}, cluster_->open_session()};
+  compare_with_kernel(subject, kernel_root, /*seed_index=*/0, CallMix::with_acls);
+}
+
 TEST_F(Mount, EnumeratedCallsAgreeWithTheKernel) {
   const std::filesystem::path kernel_root = cluster_->get_temporary_directory() / "kernel";
   std::filesystem::create_directory(kernel_root);

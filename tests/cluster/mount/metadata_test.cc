@@ -138,15 +138,6 @@ TEST_F(Mount, DirectoryOffsetsSurviveChanges) {
   EXPECT_EQ(entry_count, name_count + 1);
 }
 
-TEST_F(Mount, AclsAreRefused) {
-  const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
-  // The version, then (tag and permissions, id) of the owner, user 1000, the group, the mask and others.
-  const std::array<std::uint32_t, 11> acl{2,   0x60001, ~0U, 0x40002, 1000, 0x40004,
-                                          ~0U, 0x40010, ~0U, 0x40020, ~0U};
-  EXPECT_EQ(get_error_number(::fsetxattr(file.get(), "system.posix_acl_access", acl.data(), sizeof acl, 0)),
-            EOPNOTSUPP);
-}
-
 TEST_F(Mount, ShowsTheSpecialFilesThatTheCommandCreates) {
   EXPECT_EQ(
       cluster_->run_cli({"create", "--type", "block_device", "--device", "259:70000", "/device"}).exit_code,
