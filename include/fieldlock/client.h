@@ -143,6 +143,11 @@ class Client {
   [[nodiscard]] Result<AnyReply> resend(const std::shared_ptr<PendingMutation>& pending,
                                         std::chrono::milliseconds timeout = std::chrono::seconds{30});
 
+  /// Makes the handle `inode` of a file act as an open descriptor, for all sessions of the cluster, until the
+  /// result is destroyed. Under a restricted certificate, it then outlives the closing of an ancestor, and a
+  /// call that asserts an open file keeps the access that this client has had to it. It sends no message.
+  [[nodiscard]] std::shared_ptr<void> retain_handle(InodeId inode) const;
+
   /// Returns a value for Lock::scope that no other call in this process returns.
   [[nodiscard]] static LockScope make_lock_scope();
 

@@ -187,6 +187,7 @@ void CallTable::send(Exchange& exchange) {
   exchange.call.sent_time = now;
   exchange.frame_number = channel_.get_frame_number();
   context_.record("client.sent_call");
+  signatures_.attach_handles(exchange.call);
   channel_.send(exchange.call);
 }
 
@@ -236,6 +237,7 @@ bool CallTable::handle_result(CallResult& result) {
     return true;
   }
   pacer_.record_answer(exchange->flow, context_.get_time());
+  signatures_.record_handles(result.handles);
   if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
     cache_.insert(*read, std::get<ReadResult>(result.body), context_.get_time());
   }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/channel.h"
+#include "client/handle_signatures.h"
 #include "client/send_pacer.h"
 
 namespace fieldlock::client {
@@ -60,8 +61,12 @@ struct Exchange {
 /// It resumes waiting tasks directly, so they see the cache as it is at their result.
 class CallTable final : private ChannelObserver {
  public:
-  CallTable(SessionContext& context, ServerSelector& selector, GrantCache& cache)
-      : context_(context), cache_(cache), channel_(context, selector, cache, *this) {}
+  CallTable(SessionContext& context, ServerSelector& selector, GrantCache& cache,
+            HandleSignatures& signatures)
+      : context_(context),
+        cache_(cache),
+        signatures_(signatures),
+        channel_(context, selector, cache, *this) {}
 
   struct Awaiter : std::suspend_always {
     CallTable& table;
@@ -119,6 +124,7 @@ class CallTable final : private ChannelObserver {
 
   SessionContext& context_;
   GrantCache& cache_;
+  HandleSignatures& signatures_;
   Channel channel_;
   SendPacer pacer_;
   absl::btree_map<std::uint64_t, Entry> exchanges_;

@@ -39,7 +39,9 @@ struct SessionCore::State {
         cache(options.max_cached_grant_count, options.is_single_user),
         selector(context, options.server_count, options.first_server, options.is_pinned,
                  options.selection_limiter),
-        calls(context, selector, cache),
+        signatures(options.handle_signatures ? options.handle_signatures
+                                             : std::make_shared<client::HandleSignatures>()),
+        calls(context, selector, cache, *signatures),
         reader(context, cache, calls),
         mutator(context, calls, reader) {}
 
@@ -160,6 +162,7 @@ struct SessionCore::State {
   client::SessionContext context;
   client::GrantCache cache;
   client::ServerSelector selector;
+  std::shared_ptr<client::HandleSignatures> signatures;
   client::CallTable calls;
   client::Reader reader;
   client::Mutator mutator;

@@ -20,6 +20,7 @@ class ContentCalls;
 namespace client {
 class FileLockClient;
 class GrantCache;
+class HandleSignatures;
 class SelectionLimiter;
 }  // namespace client
 
@@ -32,6 +33,8 @@ struct SessionCoreOptions {
   Counters* counters = nullptr;                           ///< If set, receives the "client.*" events.
   client::SelectionLimiter* selection_limiter = nullptr;  ///< Optional; shared by the sessions of a thread.
   bool is_single_user = false;  ///< The certificate's role, for which servers check the ancestors of handles.
+  /// Shared by the sessions of one certificate. By default, the session has its own.
+  std::shared_ptr<client::HandleSignatures> handle_signatures{};
 };
 
 /// All protocol logic of one session. It is single-threaded and deterministic, with no I/O and no clock.

@@ -38,6 +38,7 @@ void ServerProcess::start() {
   journal_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   store_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
   options_.random_seed = get_random().draw_seed();
+  options_.authority.draw_secret = [] { return std::uint64_t{1}; };
   membership_store_.emplace(scheduler, disk_, options_.random_seed, disk_options_);
   NodeOptions options = options_;
   options.cluster_map = recover_cluster_map(options_.cluster_map, disk_);

@@ -83,16 +83,18 @@ class PathWalk {
 
   /// A file with several links is exempt, because the user may reach it through any of them.
   bool require_searchable_ancestors(InodeId inode) {
+    // With a signature, which the history does not show, a file with several links needs no searchable
+    // ancestors.
     const auto get_parent = [](const Links& links) {
-      return links.size() == 1 ? links.front().directory : InodeId{};
+      return std::pair{links.empty() ? InodeId{} : links.front().directory, links.size() > 1};
     };
     // Links from different instants can form a cycle.
     for (absl::flat_hash_set<InodeId> visited{root_inode}; visited.insert(inode).second;) {
       if (execution_.get_model().has_untracked_links(inode))
         return execution_.require_strictly(execution_.guess(Check::permission), Status::access_denied);
-      inode = execution_.observe<Links>({inode, Field::links}, Check::path, false, get_parent)
-                  .value_or(InodeId{});
-      if (inode == InodeId{}) break;
+      const auto parent = execution_.observe<Links>({inode, Field::links}, Check::path, false, get_parent);
+      if (!parent || parent->first == InodeId{} || (parent->second && execution_.choose(2) == 0)) break;
+      inode = parent->first;
       if (!require_search(inode)) return false;
     }
     return true;

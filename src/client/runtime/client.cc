@@ -139,6 +139,14 @@ LockScope Client::make_lock_scope() {
   return LockScope{next_scope++};
 }
 
+std::shared_ptr<void> Client::retain_handle(InodeId inode) const {
+  // In the child of a fork, a thread that no longer exists may hold the table's lock.
+  if (session_->get_principal().is_unrestricted() || session_->is_inherited()) return nullptr;
+  const auto signatures = session_->get_handle_signatures();
+  signatures->retain_handle(inode);
+  return {signatures.get(), [signatures, inode](void* /*table*/) { signatures->release_handle(inode); }};
+}
+
 Credentials Client::get_effective_credentials(Credentials credentials) const {
   session_->get_principal().restrict_credentials(credentials);
   return credentials;

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "client/handle_signatures.h"
 #include "client/runtime/client_process.h"
 #include "client/runtime/io_thread.h"
 #include "common/net/connection.h"
@@ -36,6 +37,9 @@ class Cluster::Runtime {
   /// Adds those of `addresses`, which are indexed by ServerId, that are new. Returns the server count.
   std::uint32_t learn_addresses(const std::vector<std::string>& addresses);
   [[nodiscard]] const Principal& get_principal() const { return principal_; }
+  [[nodiscard]] const std::shared_ptr<client::HandleSignatures>& get_handle_signatures() const {
+    return handle_signatures_;
+  }
   /// Returns the I/O threads in turn.
   [[nodiscard]] client::IoThread& select_thread();
   /// Returns the servers in turn, from a random first one.
@@ -61,6 +65,7 @@ class Cluster::Runtime {
   TlsContext tls_;
   ClientProcess process_ = client::read_client_process();
   Principal principal_ = tls_.get_principal();
+  std::shared_ptr<client::HandleSignatures> handle_signatures_ = std::make_shared<client::HandleSignatures>();
   std::atomic<NamespaceEpoch> required_epoch_;
   std::atomic<DataDirectoryId> data_directory_;
   std::atomic<DirectoryFingerprint> fingerprint_;

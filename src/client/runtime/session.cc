@@ -35,6 +35,7 @@ SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread
       .max_cached_grant_count = options.max_cached_grant_count,
       .selection_limiter = &thread.get_selection_limiter(),
       .is_single_user = runtime.get_principal().role == Role::single_user,
+      .handle_signatures = runtime.get_handle_signatures(),
   };
 }
 

@@ -20,6 +20,7 @@ class Client::Session final : private ClientTransport {
 
   [[nodiscard]] const client::GrantCache& get_cache() const { return cache_; }
   [[nodiscard]] const Principal& get_principal() const { return runtime_->get_principal(); }
+  [[nodiscard]] auto get_handle_signatures() const { return runtime_->get_handle_signatures(); }
   [[nodiscard]] bool is_inherited() const { return runtime_->is_inherited(); }
   [[nodiscard]] bool is_on_io_thread() const { return client::IoThread::get_current() == &thread_; }
   /// Returns whether the caller is a callback that runs while the session closes.

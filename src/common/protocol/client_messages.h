@@ -186,12 +186,22 @@ using ResultBody =
     std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, FileLockResult,
                  StatusResult, InspectResult, MaintenanceResult, ContentResult, FileResult>;
 
+/// Proves that a server has given a handle to the holder of a certificate. docs/design/handles.md has the
+/// rules.
+struct SignedHandle {
+  InodeId inode{};
+  std::uint8_t access_mask = 0;  ///< The read_access and write_access that the holder had at that time.
+  std::uint64_t mac = 0;
+  bool is_open = false;  ///< In a Call: the handle stands for an open file.
+};
+
 /// The server answers once, unless `timeout` passes first; it then stops working on the call, silently.
 struct Call {
   std::uint64_t call_id = 0;
   std::uint32_t timeout_ms = 0;
   CallBody body;
-  std::optional<TimePoint> sent_time;  ///< On the client's clock. `timeout_ms` counts from it.
+  std::optional<TimePoint> sent_time;   ///< On the client's clock. `timeout_ms` counts from it.
+  std::vector<SignedHandle> handles{};  ///< For inodes that `body` addresses.
 };
 
 /// Requests a LeaseUpdate. The library adds it to other traffic, and also uses it to detect a silent server.
@@ -246,6 +256,7 @@ struct CallResult {
   /// Unless it is zero, `body` has Status::access_denied because the user cannot search an ancestor of this
   /// addressed inode. If a path led to it, the inode has moved or the path has changed since.
   InodeId unreachable_inode{};
+  std::vector<SignedHandle> handles{};  ///< For inodes that `body` names. Only a restricted role gets any.
 };
 
 /// Replaces the client's lease, even with a shorter one: grants are valid until sent_time +

@@ -47,13 +47,23 @@ struct ReleaseNameRequest {
 };
 
 // Every request is idempotent and has a member type Result.
+/// The secret under which all servers sign handles.
+struct HandleKey {
+  static constexpr std::size_t byte_count = 64;
+  std::string bytes;
+};
+/// For the root's shard, which creates the key at the first request.
+struct HandleKeyRead {
+  using Result = HandleKey;
+};
+
 using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
                  ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
                  ResolveRequest, DelegatedRename, ValidateRequest, ContributionChangesRead, FileCall,
-                 CollectionCall>;
+                 CollectionCall, HandleKeyRead>;
 
 /// The authority may drop such a request at any wait, because nothing but its reply depends on it.
 template <class Request>
@@ -88,7 +98,7 @@ using ShardReplyBody =
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome,
                  ContributionReply, ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult,
                  FileLockResult, DelegationResult, ReadDropped, ContributionChanges, FileResult,
-                 CollectionResult>;
+                 CollectionResult, HandleKey>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -21,6 +21,8 @@ struct FileHandle {
   FileHandle& operator=(const FileHandle&) = delete;
   ~FileHandle() { file->remove_handle(mode); }
 
+  std::shared_ptr<void>
+      retained_handle;  ///< See Client::retain_handle. It outlives the calls that `file` makes last.
   OpenFileTable::Reference file;
   HandleMode mode;
   std::uint64_t initial_error_count;

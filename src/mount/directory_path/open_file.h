@@ -91,6 +91,8 @@ class OpenFile {
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile();
 
+  [[nodiscard]] InodeId get_inode() const { return file_.get_inode(); }
+
   /// Supplies the attributes with which the file continues if its inode is already removed.
   void seed_attributes(const Attributes& attributes);
 

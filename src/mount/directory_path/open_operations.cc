@@ -32,6 +32,7 @@ void reply_open_file(const Request& request, OpenFileTable::Reference file, fuse
   HandleTable<FileHandle>& handles = get_directory_path(request).file_handles;
   const HandleMode mode = select_handle_mode(request, info.flags);
   auto handle = std::make_unique<FileHandle>(std::move(file), mode);
+  handle->retained_handle = request.file_system.client.retain_handle(handle->file->get_inode());
   if ((info.flags & O_DIRECT) != 0) handle->may_write_directly = true;
   info.fh = handles.add_handle(std::move(handle));
   info.noflush = 0;  // Closing any descriptor ends the process's POSIX locks on the file.

@@ -177,6 +177,7 @@ std::uint64_t StorePath::add_handle(const Request& request, InodeId inode, Store
                    [this] { kernel_.start_task([this] { opener_.cache_node_directory(); }); });
   handle.file->add_handle(service_->get_file(inode), handle.id, handle.is_writable,
                           request.deadline.caller_thread_id);
+  handle.retained_handle = request.file_system.client.retain_handle(inode);
   return handles_.add_handle(std::make_unique<StoreHandle>(std::move(handle)));
 }
 

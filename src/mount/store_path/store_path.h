@@ -20,6 +20,7 @@ struct StoreHandle {
   std::shared_ptr<StoreFile> file;
   contents::HandleId id{};
   bool is_writable = false;
+  std::shared_ptr<void> retained_handle{};  ///< See Client::retain_handle.
 };
 
 /// Keeps contents as immutable objects in the cluster's content store. Its handlers check permissions and

@@ -45,6 +45,9 @@ std::optional<MutationResult> MutationPlanner::plan() {
   if (status == Status::ok && planner_.get_workspace().get_namespace().numbers.is_exhausted() &&
       uses_allocated_number(mutation_.operation))
     status = Status::no_space;
+  // A resend may have another operation than its stored result, and the result of a creation gets a signed
+  // handle.
+  if (status == Status::ok && !uses_allocated_number(mutation_.operation)) result_.inode = {};
   if (status == Status::ok) return result_;
   if (status == Status::access_denied) planner_.get_inputs().require_exact_ownership();
   planner_.discard_changes();

@@ -47,10 +47,11 @@ enum class RowKind : std::uint8_t {
   absent_names = 'n',     ///< directory: nothing; present while absent names of it may be granted
   prepared = 'p',         ///< transaction: PreparedRow
   result = 'r',           ///< client, slot: sequence, ResultRow; client: SequenceSet, epoch
+  handle_key = 's',       ///< HandleKey; only on the root's shard. No backup has it.
   result_sources = 't',   ///< directory: std::vector<ResultSource>
   unreported = 'u',       ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "abcdefghklmnprtu";
+inline constexpr std::string_view recovered_row_kinds = "abcdefghklmnprstu";
 
 struct InodeRow {
   /// A SizeGroup without its ContentState and RecoveryState.

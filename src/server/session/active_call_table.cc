@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/protocol/permissions.h"
 #include "server/session/call_weight.h"
 
 namespace fieldlock {
@@ -37,7 +38,7 @@ bool ActiveCallTable::has_capacity(const Session& session, const UserLoad& user)
          total_weight_ + (user.weight / max_user_weight_per_free_weight) < options_.max_call_count;
 }
 
-ActiveCall& ActiveCallTable::add_call(Session& session, const Call& call, UserLoad& user) {
+ActiveCall& ActiveCallTable::add_call(Session& session, Call& call, UserLoad& user) {
   const Duration timeout = std::chrono::milliseconds{call.timeout_ms};
   ActiveCall& active = calls_.emplace_back();
   active.position = std::prev(calls_.end());
@@ -51,6 +52,10 @@ ActiveCall& ActiveCallTable::add_call(Session& session, const Call& call, UserLo
   active.deadline = active.start_time + timeout;
   const auto* mutation = std::get_if<Mutation>(&call.body);
   active.is_lock_request = mutation != nullptr && std::holds_alternative<LockOperation>(mutation->operation);
+  active.is_creation = mutation != nullptr && (std::holds_alternative<CreateOperation>(mutation->operation) ||
+                                               std::holds_alternative<MkdirOperation>(mutation->operation) ||
+                                               std::holds_alternative<SymlinkOperation>(mutation->operation));
+  active.handles = std::move(call.handles);
   active.user = &user;
   user.weight += active.weight;
   total_weight_ += active.weight;
@@ -72,7 +77,19 @@ Session* ActiveCallTable::end_call(CallPosition call) {
 
 void ActiveCallTable::deliver_result(Session& session, const ActiveCall& call, ResultBody&& result,
                                      InodeId unreachable_inode) {
-  const ServerMessage message{CallResult{call.call_id, std::move(result), unreachable_inode}};
+  std::vector<SignedHandle> handles;
+  if (!session.principal.is_unrestricted() && signer_.has_key()) {
+    handles = signer_.sign_result(session.principal, result);
+    // A creator has its file open, whatever the mode. The stored result of a lock, whose sequence the call
+    // may have reused, has a token.
+    const auto* created = std::get_if<MutationResult>(&result);
+    if (call.is_creation && created != nullptr && created->outcome == MutationOutcome::decided &&
+        created->status == Status::ok && created->inode != InodeId{} && created->token == FencingToken{})
+      handles.push_back(
+          signer_.sign_handle(session.principal.serial, created->inode, read_access | write_access));
+  }
+  const ServerMessage message{
+      CallResult{call.call_id, std::move(result), unreachable_inode, std::move(handles)}};
   const bool has_many_calls = session.call_count > options_.admission.max_unpaced_call_count;
   sessions_.send(session, message,
                  has_many_calls ? get_frame_interval(session, call, context_.scheduler.get_time()) : 0s);

@@ -6,6 +6,7 @@
 
 #include "server/session/admission.h"
 #include "server/session/call_monitor.h"
+#include "server/session/handle_signer.h"
 #include "server/session/session_server.h"
 #include "server/session/session_table.h"
 
@@ -27,6 +28,8 @@ struct ActiveCall : AdmissionTicket {
   std::unique_ptr<CallBody> queued_body;  ///< Set while the call awaits admission.
   std::uint64_t request_id = 0;           ///< The router's id of a mutation.
   bool is_lock_request = false;
+  std::vector<SignedHandle> handles;  ///< Those of the Call. Its authorization erases the invalid ones.
+  bool is_creation = false;
   CallTrace trace;
   TaskScope scope;
 };
@@ -43,7 +46,8 @@ class ActiveCallTable {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// The result is valid until the next cancel_abandoned_calls, and while the user has calls.
   [[nodiscard]] UserLoad& find_or_add_user(std::uint32_t uid) { return users_[uid]; }
   [[nodiscard]] bool has_capacity(const Session& session, const UserLoad& user) const;
-  [[nodiscard]] ActiveCall& add_call(Session& session, const Call& call, UserLoad& user);
+  /// Takes the handles of `call`.
+  [[nodiscard]] ActiveCall& add_call(Session& session, Call& call, UserLoad& user);
 
   /// Ends `call` with `result`.
   void send_result(CallPosition call, ResultBody result, InodeId unreachable_inode = {});
@@ -60,6 +64,7 @@ class ActiveCallTable {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// It must not run inside a task.
   void free_finished_calls() { finished_calls_.clear(); }
 
+  [[nodiscard]] HandleSigner& get_signer() { return signer_; }
   /// Returns the calls in progress, oldest first.
   [[nodiscard]] const std::list<ActiveCall>& get_calls() const { return calls_; }
   [[nodiscard]] std::size_t get_total_weight() const { return total_weight_; }
@@ -71,6 +76,7 @@ class ActiveCallTable {  // NOLINT(cppcoreguidelines-special-member-functions)
   SessionTable& sessions_;
   CallMonitor& monitor_;
   std::uint64_t& started_call_count_ = context_.counters.get("session.calls");
+  HandleSigner signer_;
   std::size_t total_weight_ = 0;
   absl::node_hash_map<std::uint32_t, UserLoad> users_;  ///< By uid.
   std::list<ActiveCall> calls_;

@@ -2,6 +2,8 @@
 
 // What a certificate's role permits. See docs/guide/security.md.
 
+#include <absl/functional/function_ref.h>
+
 #include "common/base/principal.h"
 #include "common/protocol/client_messages.h"
 
@@ -21,6 +23,14 @@ void set_content_access(bool has_content_access, CallBody& body);
 [[nodiscard]] ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client);
 
 [[nodiscard]] OpenFileScope get_open_file_scope(const Principal& principal);
+
+/// Returns whether any credentials of the restricted `principal` pass the check `is_permitted` of an inode.
+[[nodiscard]] bool can_pass_check(const Principal& principal, const OwnershipGroup& ownership,
+                                  absl::FunctionRef<bool(const Credentials&)> is_permitted);
+[[nodiscard]] bool can_search(const Principal& principal, const OwnershipGroup& directory);
+
+/// Trusts what `body` asserts about an open file, as far as the verified `handles` prove that access.
+void admit_open_handles(const std::vector<SignedHandle>& handles, CallBody& body);
 
 /// Replaces what `body` asserts about its sender with `client`, and with what `principal` may assert.
 void restrict_call(const Principal& principal, ClientId client, CallBody& body);

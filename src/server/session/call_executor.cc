@@ -5,6 +5,7 @@
 
 #include "common/base/check.h"
 #include "common/base/overloaded.h"
+#include "common/protocol/addressed_inodes.h"
 #include "common/protocol/validation.h"
 #include "server/session/authorization.h"
 #include "server/session/call_validation.h"
@@ -74,19 +75,42 @@ bool CallExecutor::has_content_access(const Session& session) const {
 
 void CallExecutor::authorize_call(const Session& session, CallPosition position, CallBody& body) {
   set_content_access(has_content_access(session), body);
-  if (session.principal.role != Role::single_user) return dispatch_call(session, position, body);
-  position->scope.spawn(run_after_ancestor_check(position, session.principal.user, std::move(body)));
+  const Principal& principal = session.principal;
+  if (principal.is_unrestricted()) return dispatch_call(session, position, body);
+  const AddressedInodes inodes = list_addressed_inodes(body);
+  if (inodes.empty()) return dispatch_call(session, position, body);
+  const HandleSigner& signer = calls_.get_signer();
+  if (!signer.has_key()) return position->scope.spawn(run_after_key_read(position, std::move(body)));
+  signer.erase_invalid_handles(principal.serial, position->handles);
+  admit_open_handles(position->handles, body);
+  const auto needs_check = [&](InodeId inode) {
+    return needs_ancestor_check(principal, position->handles, inode);
+  };
+  if (std::ranges::none_of(inodes, needs_check)) return dispatch_call(session, position, body);
+  context_.counters.record("session.ancestor_checks");
+  position->scope.spawn(run_after_ancestor_check(position, principal, std::move(body)));
 }
 
-Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Credentials user, CallBody body) {
+Task<> CallExecutor::run_after_key_read(CallPosition call, CallBody body) {
+  const HandleKey key = co_await router_.call(get_home_shard(root_inode), HandleKeyRead{});
+  if (!calls_.get_signer().has_key()) calls_.get_signer().set_key(key);
+  if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
+  authorize_call(*sessions_.find(call->connection), call, body);
+}
+
+Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Principal principal, CallBody body) {
+  InodeId unreachable_inode{};
   if (auto* lock_call = std::get_if<FileLockCall>(&body)) {
     // A denial of the whole batch would also refuse its renewal and its releases.
-    for (const auto& [inode, access] : list_file_accesses(*lock_call)) {
-      const CallBody inode_call = LocateCall{inode};
-      access->is_reachable = co_await find_unreachable_inode(reader_, user, inode_call) == InodeId{};
+    for (const auto& [inode, access] : list_file_accesses(*lock_call))
+      access->is_reachable = co_await check_reachability(reader_, principal, call->handles, inode);
+  } else {
+    for (const InodeId inode : list_addressed_inodes(body)) {
+      if (co_await check_reachability(reader_, principal, call->handles, inode)) continue;
+      unreachable_inode = inode;
+      break;
     }
   }
-  const InodeId unreachable_inode = co_await find_unreachable_inode(reader_, std::move(user), body);
   if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
   const Session& session = *sessions_.find(call->connection);
   if (unreachable_inode == InodeId{}) co_return dispatch_call(session, call, body);
@@ -195,7 +219,10 @@ void CallExecutor::start_chained_mutation(Session& session, const ActiveCall& lo
   set_directory(mutation, directory);
   const auto timeout =
       std::chrono::ceil<std::chrono::milliseconds>(lookup.deadline - context_.scheduler.get_time());
-  start_call_(session, {lookup.call_id, static_cast<std::uint32_t>(timeout.count()), std::move(mutation)});
+  Call call{lookup.call_id, static_cast<std::uint32_t>(timeout.count()), std::move(mutation)};
+  if (!session.principal.is_unrestricted())
+    call.handles = {calls_.get_signer().sign_handle(session.principal.serial, directory, 0)};
+  start_call_(session, std::move(call));
 }
 
 Task<> CallExecutor::read_further_steps(const ActiveCall& call, ReadCall& read, const InodeRead& first,

@@ -35,7 +35,8 @@ class CallExecutor {
   [[nodiscard]] bool has_content_access(const Session& session) const;
   Task<> run_after_identity_read(CallPosition call, CallBody body);
   void authorize_call(const Session& session, CallPosition position, CallBody& body);
-  Task<> run_after_ancestor_check(CallPosition call, Credentials user, CallBody body);
+  Task<> run_after_key_read(CallPosition call, CallBody body);
+  Task<> run_after_ancestor_check(CallPosition call, Principal principal, CallBody body);
   void dispatch_call(const Session& session, CallPosition position, CallBody& body);
   void forward_mutation(CallPosition call, ShardMutation&& request);
   Task<> run_void_request(CallPosition call, Mutation mutation);

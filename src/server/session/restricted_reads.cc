@@ -1,28 +1,10 @@
 #include "server/session/restricted_reads.h"
 
-#include "common/base/acl_rules.h"
-#include "common/base/overloaded.h"
 #include "common/protocol/permissions.h"
-#include "server/session/file_call_checks.h"
+#include "server/session/authorization.h"
 
 namespace fieldlock {
 namespace {
-
-/// Returns whether the restricted `principal` can pass the permission check `is_permitted` of an inode.
-bool can_pass_check(const Principal& principal, const OwnershipGroup& ownership, auto is_permitted) {
-  if (principal.role != Role::compute_node) return is_permitted(principal.user);
-  // A compute node can act as any owner but root, who can chmod, and as a member of any group but 0 or of
-  // none.
-  if (ownership.uid != 0) return true;
-  const std::vector<std::uint32_t> uids = list_acl_ids(ownership, AclTag::user);
-  std::vector<std::uint32_t> gids = list_acl_ids(ownership, AclTag::group);
-  gids.push_back(ownership.gid);
-  std::uint32_t other_id = 1;
-  while (std::ranges::count(uids, other_id) != 0 || std::ranges::count(gids, other_id) != 0) ++other_id;
-  return is_permitted({other_id, other_id}) ||
-         std::ranges::any_of(uids, [&](auto uid) { return uid != 0 && is_permitted({uid, other_id}); }) ||
-         std::ranges::any_of(gids, [&](auto gid) { return gid != 0 && is_permitted({other_id, gid}); });
-}
 
 bool can_read_xattr(const Principal& principal, FileType type, const OwnershipGroup& ownership,
                     std::string_view name) {
@@ -31,48 +13,22 @@ bool can_read_xattr(const Principal& principal, FileType type, const OwnershipGr
   });
 }
 
-std::vector<InodeId> list_mutated_inodes(const Mutation& mutation) {
-  // A client must be able to release its lock on an inode that it can no longer reach.
-  if (std::holds_alternative<UnlockOperation>(mutation.operation) && mutation.target.name.empty()) return {};
-  // A write lease is a permission that was checked at its acquisition.
-  if (const auto* contents = std::get_if<ContentOperation>(&mutation.operation);
-      contents != nullptr && !std::holds_alternative<AcquireLease>(contents->step))
-    return {};
-  // The same holds for a mount's write lock, whose bytes are already in the data directory.
-  const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
-  if (set_size != nullptr && set_size->has_content_access && mutation.target.name.empty() &&
-      std::holds_alternative<write_lock::Publish>(set_size->step))
-    return {};
-  if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
-    return {mutation.target.inode, link->inode};
-  if (const auto* rename = std::get_if<RenameOperation>(&mutation.operation))
-    return {mutation.target.inode, rename->destination.inode};
-  return {mutation.target.inode};
+/// Returns Status::ok if `principal` can search `directory`.
+Task<Status> check_search(Reader& reader, const Principal& principal, InodeId directory) {
+  if (principal.role == Role::single_user)
+    co_return (co_await reader.read_directory(directory, principal.user, execute_access)).status;
+  const Selection selection{Groups::ownership};
+  InodeRead read;
+  co_await reader.read_inode(directory, selection, read);
+  if (read.status != Status::ok) co_return read.status;
+  co_return can_search(principal, *read.value.attributes.ownership) ? Status::ok : Status::access_denied;
 }
 
-std::vector<InodeId> list_read_inodes(const FileCall& call) {
-  if (std::holds_alternative<MapRead>(call.request) || std::holds_alternative<FlushRequest>(call.request))
-    return {get_addressed_inode(call)};
-  return {};
-}
-
-std::vector<InodeId> list_addressed_inodes(const CallBody& body) {
-  using Inodes = std::vector<InodeId>;
-  return std::visit(Overloaded{[](const Mutation& mutation) { return list_mutated_inodes(mutation); },
-                               [](const ReadCall& call) { return Inodes{call.target.inode}; },
-                               [](const ListCall& call) { return Inodes{call.directory}; },
-                               [](const TotalsCall& call) { return Inodes{call.directory}; },
-                               [](const LocateCall& call) { return Inodes{call.inode}; },
-                               [](const FileCall& call) { return list_read_inodes(call); },
-                               [](const auto& /*call*/) { return Inodes{}; }},
-                    body);
-}
-
-Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, InodeId start) {
+Task<Status> check_ancestors(Reader& reader, const Principal& principal, InodeId start, bool is_signed) {
   constexpr std::size_t slice_level_count = 128;
   constexpr std::size_t level_cost = 2;
   // Above the flows of the shards' background work.
-  const std::uint64_t flow_id = (std::uint64_t{1} << 32U) + user.uid;
+  const std::uint64_t flow_id = (std::uint64_t{1} << 32U) + principal.user.uid;
   std::size_t level_count = 0;
   for (InodeId inode = start; inode != root_inode;) {
     // Cached ancestors need no wait, and their number has no limit.
@@ -84,19 +40,12 @@ Task<Status> check_inode_ancestors(Reader& reader, const Credentials& user, Inod
     co_await reader.read_inode(inode, selection, read);
     if (read.status != Status::ok && inode == start) co_return read.status;
     const std::optional<LinkGroup>& link = read.value.attributes.link;
-    // A read shows only the oldest link, and the user may reach the file through another.
-    if (link && link->link_count > 1) break;
+    // A read shows only the oldest link, and a lookup may have found the file through another.
+    if (link && link->link_count != 1 && is_signed) break;
+    if (link && link->link_count == 0) co_return Status::access_denied;
     Status status = read.status;
-    if (link) status = (co_await reader.read_directory(link->parent, user, execute_access)).status;
+    if (link) status = co_await check_search(reader, principal, link->parent);
     if (status != Status::ok && status != Status::stale) co_return status;
-    if (link && link->link_count == 0 && status == Status::stale) {
-      // The last directory of a nameless file is gone, and nothing shows who could search it.
-      const Selection ownership_selection{Groups::ownership};
-      InodeRead owned;
-      co_await reader.read_inode(inode, ownership_selection, owned);
-      const auto& ownership = owned.value.attributes.ownership;
-      co_return !ownership || ownership->uid == user.uid ? owned.status : Status::access_denied;
-    }
     // A stale ancestor was removed after `start` had moved elsewhere.
     inode = link && status == Status::ok ? link->parent : start;
   }
@@ -138,13 +87,20 @@ void hide_xattrs(const Principal& principal, InodeRead& read) {
   }
 }
 
-Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body) {
-  for (const InodeId inode : list_addressed_inodes(body)) {
-    // The call itself reports a stale inode, or finds the result of its earlier copy.
-    const Status status = co_await check_inode_ancestors(reader, user, inode);
-    if (status != Status::ok && status != Status::stale) co_return inode;
-  }
-  co_return InodeId{};
+bool needs_ancestor_check(const Principal& principal, const std::vector<SignedHandle>& handles,
+                          InodeId inode) {
+  return inode != root_inode && std::ranges::none_of(handles, [&](const SignedHandle& handle) {
+           return handle.inode == inode && (handle.is_open || principal.role == Role::compute_node);
+         });
+}
+
+Task<bool> check_reachability(Reader& reader, const Principal& principal,
+                              const std::vector<SignedHandle>& handles, InodeId inode) {
+  if (!needs_ancestor_check(principal, handles, inode)) co_return true;
+  const bool is_signed = std::ranges::count(handles, inode, &SignedHandle::inode) != 0;
+  const Status status = co_await check_ancestors(reader, principal, inode, is_signed);
+  // The call itself reports a stale inode, or finds the result of its earlier copy.
+  co_return status == Status::ok || status == Status::stale;
 }
 
 }  // namespace fieldlock

@@ -16,8 +16,15 @@ void hide_xattrs(const Principal& principal, InodeRead& read);
 /// others.
 void hide_xattrs(const Principal& principal, std::optional<FinalXattrs>& final_xattrs);
 
-/// Returns an inode that `body` addresses and of which `user` cannot search an ancestor, or zero. Inode
-/// numbers can be guessed, so a handle does not prove that a lookup succeeded. `body` must outlive the task.
-Task<InodeId> find_unreachable_inode(Reader& reader, Credentials user, const CallBody& body);
+// Inode numbers can be guessed, so a handle does not prove that a lookup succeeded. `handles` are the
+// verified signatures of a call of the restricted `principal`.
+
+/// Returns whether check_reachability has to read anything.
+[[nodiscard]] bool needs_ancestor_check(const Principal& principal, const std::vector<SignedHandle>& handles,
+                                        InodeId inode);
+
+/// Returns whether the call may address `inode`. The arguments must outlive the task.
+Task<bool> check_reachability(Reader& reader, const Principal& principal,
+                              const std::vector<SignedHandle>& handles, InodeId inode);
 
 }  // namespace fieldlock

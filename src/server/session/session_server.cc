@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/protocol/addressed_inodes.h"
 #include "common/protocol/validation.h"
 #include "server/session/authorization.h"
 #include "server/session/call_runner.h"
@@ -141,6 +142,8 @@ class SessionServer::Components {
       return reject(session, fmt::format("this request needs an admin certificate, but the role is {}",
                                          get_role_name(session.principal.role)));
     }
+    if (!call.handles.empty() && call.handles.size() > 2 * list_addressed_inodes(call.body).size())
+      return reject(session, "a call may have two signed handles for each inode that it addresses");
     if (const auto* maintenance = std::get_if<MaintenanceCall>(&call.body)) {
       administration_.start_maintenance(*maintenance, make_reply_callback(session.connection, call.call_id));
       return true;

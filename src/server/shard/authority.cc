@@ -1,6 +1,7 @@
 #include "server/shard/authority.h"
 
 #include <fmt/format.h>
+#include <sys/random.h>
 
 #include <bit>
 #include <type_traits>
@@ -8,6 +9,15 @@
 #include "server/shard/read_forwarding.h"
 
 namespace fieldlock {
+namespace {
+
+std::uint64_t draw_system_secret() {
+  std::uint64_t secret = 0;
+  check(::getentropy(&secret, sizeof(secret)) == 0, "getentropy succeeds");
+  return secret;
+}
+
+}  // namespace
 namespace {
 
 /// Ends when the shard has applied each transaction that may change its counts of `directory`, and that
@@ -66,6 +76,8 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       files_(transactions_, environment.object_store, environment.store_location, environment.options),
       mutations_(transactions_, results_, files_, balancer_.get_insertion_throttle(),
                  environment.options.max_mutation_count),
+      draw_secret_(environment.options.draw_secret != nullptr ? environment.options.draw_secret
+                                                              : draw_system_secret),
       contents_(context_.scheduler, space_, environment.options),
       file_locks_(context_, space_, environment.options.file_locks),
       unanswered_(context_, environment.options.requester_silence_timeout) {
@@ -123,6 +135,9 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::file_lock:
     case RowKind::lost_lock_lease:
       return file_locks_.restore_row(row);
+    case RowKind::handle_key:
+      handle_key_ = decode_row<HandleKey>(row.value);
+      return;
     case RowKind::holder:
       return holders_.restore(row);
     case RowKind::absent_names:
@@ -166,6 +181,20 @@ Task<> Authority::create_root() {
   });
   workspace.commit();
   co_await state_.wait_for_commit(state_.get_latest_index());
+}
+
+Task<HandleKey> Authority::read_handle_key() {
+  if (handle_key_.bytes.empty()) {
+    while (handle_key_.bytes.size() < HandleKey::byte_count) {
+      const auto bytes = std::bit_cast<std::array<char, sizeof(std::uint64_t)>>(draw_secret_());
+      handle_key_.bytes.append(bytes.data(), bytes.size());
+    }
+    Workspace workspace{space_};
+    workspace.insert(make_key(RowKind::handle_key), handle_key_);
+    workspace.commit();
+  }
+  co_await state_.wait_until_readable(state_.get_latest_index());
+  co_return handle_key_;
 }
 
 void Authority::handle_part_change(const PartChange& change) {
@@ -272,6 +301,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
                 .value_or(FileResult{Status::retry});
   } else if constexpr (OneOf<Request, CollectionCall>) {
     reply = CollectionResult{"this server does not collect objects"};
+  } else if constexpr (OneOf<Request, HandleKeyRead>) {
+    reply = co_await read_handle_key();
   } else if constexpr (OneOf<Request, FileLockCall>) {
     reply = co_await file_locks_.handle(std::move(request));
   } else if constexpr (OneOf<Request, DecisionRequest>) {

@@ -60,6 +60,7 @@ class Authority {
   Task<> restore_rows(WorkSlicer& slicer, std::deque<KeyValue>& rows, std::string end_key);
   void restore_row(const KeyValue& row);
   Task<> create_root();
+  Task<HandleKey> read_handle_key();
   Task<> expire_results();
   void handle_part_change(const PartChange& change);
   /// Counts it, and logs the 1st, 2nd, 4th and so on.
@@ -101,6 +102,8 @@ class Authority {
   ResultService results_;
   FileService files_;
   MutationService mutations_;
+  std::uint64_t (*draw_secret_)();
+  HandleKey handle_key_;  ///< Empty until its first use.
   ContentService contents_;
   FileLockService file_locks_;
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};

@@ -68,6 +68,9 @@ struct AuthorityOptions {
   std::size_t max_removal_page_size = 1024;
   /// Removal records whose retention is running. That of further ones starts when these are erased.
   std::size_t max_timed_removal_count = 262'144;
+  /// Returns secret random bits. Null: those of the kernel, which a simulation replaces to stay
+  /// deterministic.
+  std::uint64_t (*draw_secret)() = nullptr;
   void (*log_warning)(std::string_view message) = nullptr;
 };
 
