@@ -80,6 +80,9 @@ struct Create {
   std::uint64_t device_number = 0;  ///< Of a device, which only root may create.
   FileCreation file_creation = FileCreation::plain;
   std::uint32_t umask = 0;  ///< Removed from `mode`, unless the directory has a default ACL.
+  /// For `fieldlock import`: unless it is 0, the inode gets a pending ImportRecord, and only the owner's mode
+  /// bits.
+  std::uint64_t source_tag = 0;
 };
 struct Mkdir {
   using Reply = InodeReply;
@@ -88,11 +91,13 @@ struct Mkdir {
   std::uint32_t fragment_count = 0;  ///< A power of two. 0: the least that covers server_count.
   std::uint32_t server_count = 0;    ///< 0: as many as fragment_count and the cluster allow.
   std::uint32_t umask = 0;           ///< As in Create.
+  std::uint64_t source_tag = 0;      ///< As in Create.
 };
 struct Symlink {
   using Reply = InodeReply;
   Location location;
   std::string target;
+  std::uint64_t source_tag = 0;  ///< As in Create.
 };
 struct Stat {
   using Reply = StatReply;
@@ -242,9 +247,19 @@ struct Locate {
   Location location;
 };
 
+/// For `fieldlock import`: sets `attributes` in one step, and ends the inode's pending state. Unless the
+/// caller has created the inode with `source_tag`, and it is still pending and private, the call fails with
+/// Status::exists. A symlink at `location` is not followed.
+struct FinishImport {
+  using Reply = EmptyReply;
+  Location location;
+  std::uint64_t source_tag = 0;
+  ImportedAttributes attributes;
+};
+
 using AnyRequest = std::variant<Create, Mkdir, Symlink, Stat, Access, Totals, Chmod, Chown, SetSize, SetTimes,
                                 SetXattr, GetXattr, RemoveXattr, ListXattr, Unlink, Rmdir, Readlink, Rename,
-                                Link, List, Lock, Unlock, Locate, SetAcl>;
+                                Link, List, Lock, Unlock, Locate, SetAcl, FinishImport>;
 using AnyReply = std::variant<EmptyReply, InodeReply, StatReply, AccessReply, TotalsReply, GetXattrReply,
                               ListXattrReply, ReadlinkReply, ListReply, LockReply, LocateReply>;
 

@@ -89,11 +89,21 @@ using Acl = std::vector<AclEntry>;
 /// An access ACL governs its inode. The new inodes of a directory inherit its default ACL.
 enum class AclKind : std::uint8_t { access, default_acl, last = default_acl };
 
+/// What `fieldlock import` records in an inode. Only its creation sets the first two fields.
+struct ImportRecord {
+  std::uint64_t source_tag = 0;  ///< Identifies the source. It is never 0.
+  std::uint32_t importer_uid = 0;
+  bool is_pending = false;     ///< The inode awaits FinishImport.
+  bool has_omissions = false;  ///< It was finished without some attributes of its source.
+  bool operator==(const ImportRecord&) const = default;
+};
+
 /// The fields of the ownership group that most inodes lack.
 struct OwnershipExtension {
   /// The access ACL without the entries that the mode holds: the owner, the mask and the others.
   Acl group_class_entries;
   Acl default_acl;
+  std::optional<ImportRecord> import_record{};
   bool operator==(const OwnershipExtension&) const = default;
 };
 
@@ -244,6 +254,23 @@ struct Xattr {
   std::string name;
   std::string value;
   bool operator==(const Xattr&) const = default;
+};
+
+/// What FinishImport gives to an inode.
+struct ImportedAttributes {
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  std::uint16_t mode = 0;
+  Acl access_acl;
+  Acl default_acl;
+  std::int64_t atime_ns = 0;
+  std::int64_t mtime_ns = 0;
+  /// Unless it is 0, the size of a file that is still empty. Reads fail until a data directory has the
+  /// contents.
+  std::uint64_t size = 0;
+  std::vector<Xattr> xattrs;   ///< Sorted by name.
+  bool keeps_record = false;   ///< The ImportRecord stays, so that a resume can recognize the inode.
+  bool has_omissions = false;  ///< For that record.
 };
 
 struct DirectoryEntry {

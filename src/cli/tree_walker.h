@@ -58,9 +58,9 @@ class TreeWalker {
   /// `client` must hold the only reference to its Cluster.
   TreeWalker(const Invocation& invocation, Client client, std::string_view command_name, bool is_quiet);
 
-  /// Returns the uid with which the servers run the calls.
-  [[nodiscard]] std::uint32_t get_effective_uid() const {
-    return client_.get_effective_credentials(options_.credentials).uid;
+  /// Returns the credentials with which the servers run the calls.
+  [[nodiscard]] Credentials get_effective_credentials() const {
+    return client_.get_effective_credentials(options_.credentials);
   }
 
   /// Runs `task` to its end, and shows progress meanwhile.

@@ -16,14 +16,14 @@ std::optional<std::uint32_t> normalize_id(std::optional<std::uint32_t> id) {
 MutationPlan make_plan(const Create& create) {
   return {&create.location,
           CreateOperation{mask_mode(create.mode), create.writer, create.type, create.device_number,
-                          create.file_creation, mask_mode(create.umask)}};
+                          create.file_creation, mask_mode(create.umask), create.source_tag}};
 }
 MutationPlan make_plan(const Mkdir& mkdir) {
   return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count,
-                                          mask_mode(mkdir.umask)}};
+                                          mask_mode(mkdir.umask), mkdir.source_tag}};
 }
 MutationPlan make_plan(const Symlink& symlink) {
-  return {&symlink.location, SymlinkOperation{symlink.target}};
+  return {&symlink.location, SymlinkOperation{symlink.target, symlink.source_tag}};
 }
 MutationPlan make_plan(const Link& link) {
   return {&link.new_location, LinkOperation{.should_replace = link.should_replace}, &link.location};
@@ -63,6 +63,10 @@ MutationPlan make_plan(const SetXattr& set) {
 }
 MutationPlan make_plan(const RemoveXattr& remove) {
   return {&remove.location, RemoveXattrOperation{remove.name}};
+}
+MutationPlan make_plan(const FinishImport& finish) {
+  return {&finish.location, FinishImportOperation{finish.source_tag, finish.attributes}, nullptr,
+          /*follow=*/false};
 }
 MutationPlan make_plan(const Lock& lock) {
   const HoldSelection replaced_holds{.is_complement = lock.scope == LockScope{}};

@@ -35,12 +35,13 @@ class SignedHandleTest : public testing::TestWithParam<Role>, public DirectedClu
 
   /// All users share their signatures, as the sessions of a Cluster do.
   ClientProcess& add_user(ServerId server) {
-    ClientProcess& client = clients.emplace_back(world, network, history, random.draw_seed(),
-                                                 SessionCoreOptions{.server_count = 5,
-                                                                    .first_server = server,
-                                                                    .is_pinned = true,
-                                                                    .is_single_user = GetParam() == Role::single_user,
-                                                                    .handle_signatures = signatures});
+    ClientProcess& client =
+        clients.emplace_back(world, network, history, random.draw_seed(),
+                             SessionCoreOptions{.server_count = 5,
+                                                .first_server = server,
+                                                .is_pinned = true,
+                                                .is_single_user = GetParam() == Role::single_user,
+                                                .handle_signatures = signatures});
     for (Network::Host host = 0; host < 2; ++host) network.block(client.get_host(), host);
     client.start();
     return client;
@@ -53,7 +54,8 @@ class SignedHandleTest : public testing::TestWithParam<Role>, public DirectedClu
   Result<AnyReply> execute_as_user(const AnyRequest& request) {
     std::optional<Result<AnyReply>> result;
     user->run_after(0s, [&] {
-      user->execute(request, {user_credentials, 60s}, [&](const HistoryRecord& record) { result = record.result; });
+      user->execute(request, {user_credentials, 60s},
+                    [&](const HistoryRecord& record) { result = record.result; });
     });
     while (!result) world.run_for(1ms);
     return *result;
@@ -67,7 +69,8 @@ class SignedHandleTest : public testing::TestWithParam<Role>, public DirectedClu
   /// Sends `mutation` without the library, and returns its result.
   CallResult send_mutation(Target target, Operation operation) {
     struct : ClientEndpoint {
-      void receive(ServerId /*server*/, ConnectionId /*connection*/, std::optional<std::string> frame) override {
+      void receive(ServerId /*server*/, ConnectionId /*connection*/,
+                   std::optional<std::string> frame) override {
         const std::string bytes = frame.value_or("");
         Decoder decoder{bytes};
         for (ServerMessage message; decoder.read(message);) {
@@ -104,8 +107,8 @@ TEST_P(SignedHandleTest, AGuessedHandleReachesOnlyWhatAPathWould) {
   ASSERT_TRUE(execute(*admin, Link{hidden, "/private/second"}).result);
   signatures->record_handles({{hidden, 6, 12345}});
   signatures->retain_handle(hidden);
-  for (const AnyRequest& request : std::vector<AnyRequest>{Stat{hidden}, SetSize{hidden, 1}, ListXattr{hidden},
-                                                           Link{hidden, "/top/stolen"}, Locate{hidden}})
+  for (const AnyRequest& request : std::vector<AnyRequest>{
+           Stat{hidden}, SetSize{hidden, 1}, ListXattr{hidden}, Link{hidden, "/top/stolen"}, Locate{hidden}})
     EXPECT_EQ(get_status(request), Status::access_denied) << request.index();
 }
 
@@ -142,7 +145,8 @@ TEST_P(SignedHandleTest, AnOpenFileGainsNoAccessThatItNeverHad) {
   ASSERT_TRUE(execute(*admin, Chmod{file, 0644}).result);
   ASSERT_EQ(get_status(Stat{"/top/file"}), Status::ok);
   signatures->retain_handle(file);
-  EXPECT_EQ(get_status(SetSize{.location = file, .size = 1, .is_open_for_writing = true}), Status::access_denied);
+  EXPECT_EQ(get_status(SetSize{.location = file, .size = 1, .is_open_for_writing = true}),
+            Status::access_denied);
 }
 
 TEST_P(SignedHandleTest, TheStoredResultOfAnUnlockYieldsNoSignature) {
@@ -151,7 +155,8 @@ TEST_P(SignedHandleTest, TheStoredResultOfAnUnlockYieldsNoSignature) {
   ASSERT_EQ(get_status(Stat{directory}), Status::ok);
   send_mutation({hidden}, UnlockOperation{Groups::size});
   for (int index = 0; index < 64; ++index) {
-    for (const SignedHandle& handle : send_mutation({directory, std::to_string(index)}, CreateOperation{}).handles)
+    for (const SignedHandle& handle :
+         send_mutation({directory, std::to_string(index)}, CreateOperation{}).handles)
       EXPECT_NE(handle.inode, hidden);
   }
 }
@@ -163,7 +168,8 @@ TEST_P(ComputeNodeTest, ASignedHandleNeedsNoCheckOfItsAncestors) {
   const InodeId directory = std::get<InodeReply>(execute_as_user(Mkdir{"/top/own"}).value()).inode;
   const InodeId created = std::get<InodeReply>(execute_as_user(Create{{directory, "new"}}).value()).inode;
   ASSERT_TRUE(execute(*admin, Chmod{"/", 0700}).result);
-  for (const AnyRequest& request : std::vector<AnyRequest>{SetSize{created, 1}, List{directory}, List{{directory, ".."}}})
+  for (const AnyRequest& request :
+       std::vector<AnyRequest>{SetSize{created, 1}, List{directory}, List{{directory, ".."}}})
     EXPECT_EQ(get_status(request), Status::ok) << request.index();
   EXPECT_EQ(world.get_counters().get("session.ancestor_checks"), check_count);
   EXPECT_EQ(get_status(Stat{"/top/own"}), Status::access_denied);

@@ -203,6 +203,11 @@ void execute(Execution& execution, const RemoveXattr& request) {
   update_xattr(execution, request.location, request.name, std::nullopt, XattrCondition::replace);
 }
 
+void execute(Execution& execution, const FinishImport& /*request*/) {
+  // A history has no source tags, so none of its inodes is pending.
+  execution.get_trace().is_explained = !execution.expects_success();
+}
+
 void execute(Execution& execution, const Lock& request) {
   if (resolve_inode(execution, request.location, true)) execution.get_trace().is_explained = true;
 }

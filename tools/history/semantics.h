@@ -16,6 +16,7 @@ void execute(Execution& execution, const Rename& request);
 
 void execute(Execution& execution, const Chmod& request);
 void execute(Execution& execution, const SetAcl& request);
+void execute(Execution& execution, const FinishImport& request);
 void execute(Execution& execution, const Chown& request);
 void execute(Execution& execution, const SetSize& request);
 void execute(Execution& execution, const SetTimes& request);

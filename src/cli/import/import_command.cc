@@ -37,8 +37,8 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
   TreeWalker walker{invocation, open_session(), "import", arguments.is_quiet};
   std::optional<ContentCopier> copier;
   if (directory) copier.emplace(walker, std::move(*directory));
-  walker.run_task(import_tree(walker, {source, arguments.destination, copier ? &*copier : nullptr,
-                                       invocation.get_call_options().credentials.uid, arguments.is_resumed}));
+  walker.run_task(import_tree(
+      walker, {source, arguments.destination, copier ? &*copier : nullptr, arguments.is_resumed}));
   walker.print_summary();
   return walker.get_exit_code();
 }

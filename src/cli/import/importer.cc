@@ -1,22 +1,19 @@
+// An import creates each inode private and pending, with the tag of its source. FinishImport then gives it
+// all its attributes in one step. A directory is finished once it has all its names, so a resume adds names
+// only to pending directories, and changes only pending inodes.
+
 #include "cli/import/importer.h"
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/hash/hash.h>
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
 #include <map>
 #include <set>
 #include <utility>
 
-#include "cli/import/acl.h"
-#include "cli/import/import_state.h"
-#include "cli/import/resume_checks.h"
-#include "cli/import/source_tree.h"
+#include "cli/import/imported_attributes.h"
+#include "common/protocol/attribute_rules.h"
 #include "common/protocol/type_bits.h"
-#include "fieldlock/limits.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -24,38 +21,29 @@ namespace {
 namespace fs = std::filesystem;
 
 struct SourceEntry {
-  fs::path path;  ///< For messages and the source tag. It is never opened.
+  fs::path path;  ///< For messages. It is never opened.
   Location destination;
   SourceEntry* parent = nullptr;  ///< Null for the root.
   SourceInode source;
   std::optional<Error> open_error;
-  struct stat status{};                      ///< The mode grants no more than the ACL.
-  std::optional<std::vector<Xattr>> xattrs;  ///< Absent if they are unreadable.
-  RemainingWork work = RemainingWork::none;
-  /// A call for this entry, or for one below it, timed out. So would a new marker, and the ancestors stay
-  /// incomplete instead.
+  bool is_pending = false;   ///< Its copy awaits FinishImport by this run.
+  bool lacks_names = false;  ///< Of a directory, which then stays pending.
+  /// A call for this entry, or for one below it, timed out or found the disks full. Its ancestors stay
+  /// pending.
   bool is_interrupted = false;
-  bool is_renamed = false;  ///< The existing copy, or one of its ancestors below the root.
-  /// Another user began the import, and the mode of the source or of an ancestor may deny that user access.
-  bool is_hidden_from_importer = false;
 
-  [[nodiscard]] bool is_in_incomplete_directory() const {
-    return parent != nullptr && parent->work == RemainingWork::all;
+  [[nodiscard]] const struct stat& get_status() const { return source.get_status(); }
+  [[nodiscard]] FileType get_type() const { return get_file_type(get_status().st_mode); }
+  [[nodiscard]] bool has_several_names() const {
+    return get_type() != FileType::directory && get_status().st_nlink != 1;
+  }
+  [[nodiscard]] bool has_contents() const {
+    return get_type() == FileType::file && get_status().st_size != 0;
   }
 };
 
 /// Each concurrent walk keeps a descriptor for each level of its depth.
 std::size_t get_max_directory_task_count() { return static_cast<std::size_t>(::sysconf(_SC_OPEN_MAX)) / 128; }
-
-bool has_several_names(const SourceEntry& entry) {
-  return !S_ISDIR(entry.status.st_mode) && entry.status.st_nlink != 1;
-}
-
-bool are_within_limits(const std::vector<Xattr>& xattrs) {
-  std::size_t byte_count = 0;
-  for (const Xattr& xattr : xattrs) byte_count += xattr.name.size() + xattr.value.size();
-  return xattrs.size() <= max_xattr_count && byte_count <= max_xattr_total_bytes;
-}
 
 struct DestinationInode {
   InodeId inode{};
@@ -67,43 +55,44 @@ std::unexpected<Error> make_conflict(
   return std::unexpected(Error{.status = Status::exists, .message = std::move(message)});
 }
 
+std::optional<ImportRecord> find_import_record(const Attributes& attributes) {
+  const auto& extension = attributes.ownership->extension;
+  return extension ? extension->import_record : std::nullopt;
+}
+
+bool is_pending(const Attributes& attributes) {
+  const std::optional<ImportRecord> record = find_import_record(attributes);
+  return record && record->is_pending;
+}
+
+/// Returns whether reads of `existing` fail unless the data directory has its first generation.
+bool needs_imported_contents(const Attributes& existing) {
+  return existing.type == FileType::file && existing.size->content == ContentState{} &&
+         existing.size->written_size != 0;
+}
+
 class Importer {
  public:
   /// `root` is the destination, as a directory's handle and a name.
-  Importer(TreeWalker& walker, const ImportOptions& options, const Location& root)
-      : walker_(walker), options_(options), root_(root), state_(walker, root) {}
+  Importer(TreeWalker& walker, const ImportOptions& options, Location root)
+      : walker_(walker), options_(options), root_(std::move(root)) {}
 
   Task<> import_root() {
     const auto make_root = [&] {
       return open_entry({.path = options_.source_directory, .destination = root_});
     };
-    SourceEntry root = make_root();
-    if (!check_result(root, co_await begin_import())) co_return;
     // An absent name may be a link to an inode that the interrupted import created under a later name.
     if (options_.is_resumed) co_await find_linked_inodes(make_root());
-    if (is_link_search_incomplete_) co_return;
-    if (options_.is_resumed && options_.copier != nullptr) co_await count_versions(make_root());
-    co_await import_entry(make_root());
-    if (state_.get_marker_count() == 0) {
-      check_result(root, co_await state_.remove_state());
-    } else if (walker_.get_failure_count() == 0) {
-      check_result(
-          root,
-          Result<void>{make_conflict(fmt::format(
-              "the source no longer has {} incomplete entries; to accept that, remove {} beside the copy",
-              state_.get_marker_count(), state_.get_directory_name()))});
-    }
+    if (!is_link_search_incomplete_) co_await import_entry(make_root());
   }
 
  private:
   /// An inode with several names. The first name imports it, and the others wait for that.
   struct LinkedInode {
     std::optional<InodeId> inode;
-    RemainingWork work = RemainingWork::all;  ///< The least of its existing names.
     bool is_imported = false;
     bool is_being_imported = false;
     bool is_interrupted = false;
-    std::vector<std::int64_t> source_tags;  ///< Of all its names, in a resumed import.
     std::vector<std::coroutine_handle<>> waiters;
   };
 
@@ -116,33 +105,14 @@ class Importer {
   bool check_result(SourceEntry& entry, const Result<Value>& result) {
     if (result) return true;
     const Status status = result.error().status;
-    entry.is_interrupted |= status == Status::retry || status == Status::unknown;
+    entry.is_interrupted |=
+        status == Status::retry || status == Status::unknown || status == Status::no_space;
     walker_.report_error(entry.path.native(), result.error());
     return false;
   }
 
   Task<Result<StatReply>> stat_destination(Location location) {
     return walker_.call(Stat{std::move(location), Groups::all, /*follow=*/false});
-  }
-
-  Task<Result<void>> begin_import() {
-    const Result<StatReply> existing = co_await stat_destination(root_);
-    if (existing && !options_.is_resumed) co_return std::unexpected(Error{.status = Status::exists});
-    if (!existing && existing.error().status != Status::not_found)
-      co_return std::unexpected(existing.error());
-    const Result<void> loaded = co_await state_.load_markers();
-    if (existing) root_inode_ = existing->attributes.inode;
-    if (loaded && existing && !state_.is_trusted(walker_.get_effective_uid(), existing->attributes)) {
-      co_return make_conflict(
-          fmt::format("uid {} made {} after the copy; remove that directory, or resume as that user",
-                      state_.get_owner_uid().value_or(0), state_.get_directory_name()));
-    }
-    if (existing && existing->attributes.type == FileType::directory)
-      may_lack_markers_ = state_.get_marker_count() == 0 && is_renamed_directory(existing->attributes);
-    if (!loaded || existing) co_return loaded;
-    // Any markers belong to a copy that was removed.
-    if (const Result<void> removed = co_await state_.remove_state(); !removed) co_return removed;
-    co_return co_await state_.set_remaining_work(root_, RemainingWork::all);
   }
 
   [[nodiscard]] SourceEntry open_entry(SourceEntry entry) const {
@@ -155,13 +125,7 @@ class Importer {
       return entry;
     }
     entry.source = std::move(*source);
-    entry.status = entry.source.get_status();
     return entry;
-  }
-
-  void load_remaining_work(SourceEntry& entry) const {
-    entry.work = entry.is_in_incomplete_directory() ? RemainingWork::all
-                                                    : state_.get_remaining_work(entry.destination);
   }
 
   Task<> visit_children(SourceEntry& parent, InodeId directory, const std::vector<std::string>& names,
@@ -170,7 +134,7 @@ class Importer {
     for (const std::string& name : names) {
       SourceEntry child =
           open_entry({.path = parent.path / name, .destination = {directory, name}, .parent = &parent});
-      const bool is_directory = S_ISDIR(child.status.st_mode);
+      const bool is_directory = S_ISDIR(child.get_status().st_mode);
       Task<> task = (this->*visit)(std::move(child));
       if (!is_directory) {
         co_await children.start_task(std::move(task));
@@ -190,20 +154,19 @@ class Importer {
   }
 
   Task<> import_entry(SourceEntry entry) {
-    load_remaining_work(entry);
+    bool has_name = false;
     if (entry.open_error) {
       walker_.report_error(entry.path.native(), *entry.open_error);
-      // A name that has left the source needs no marker.
+      // The directory does not lack a name that has left the source.
       if (entry.open_error->status == Status::not_found) co_return;
-    } else if (has_several_names(entry)) {
-      co_await import_hard_link(entry);
+    } else if (entry.has_several_names()) {
+      has_name = co_await import_hard_link(entry);
     } else {
-      co_await import_inode(entry);
+      has_name = (co_await import_inode(entry)).has_value();
     }
-    if (!entry.is_interrupted &&
-        check_result(entry, co_await state_.set_remaining_work(entry.destination, entry.work)))
-      co_return;
-    if (entry.is_in_incomplete_directory()) entry.parent->is_interrupted = true;
+    if (entry.parent == nullptr) co_return;
+    entry.parent->lacks_names |= !has_name;
+    entry.parent->is_interrupted |= entry.is_interrupted;
   }
 
   LinkedInode& get_linked_inode(const SourceEntry& entry) {
@@ -212,76 +175,61 @@ class Importer {
                               .first->second];
   }
 
-  Task<> import_hard_link(SourceEntry& entry) {
+  /// Returns whether the copy has the name.
+  Task<bool> import_hard_link(SourceEntry& entry) {
     LinkedInode& linked = get_linked_inode(entry);
     while (linked.is_being_imported) co_await CreationAwaiter{.linked = &linked};
     if (!linked.inode && linked.is_interrupted) {
-      check_result(entry, Result<void>{std::unexpect,
-                                       Error{.status = Status::retry,
-                                             .message = "the creation of another link was interrupted"}});
-      co_return;
+      co_return check_result(
+          entry,
+          Result<void>{std::unexpect, Error{.status = Status::retry,
+                                            .message = "the creation of another link was interrupted"}});
     }
     if (linked.is_imported) {
-      if (!check_result(entry, co_await add_link(entry, *linked.inode))) co_return;
-      entry.work = std::max(entry.work, linked.work);
+      if (!check_result(entry, co_await add_link(entry, *linked.inode))) co_return false;
       entry.is_interrupted = linked.is_interrupted;
       walker_.count_entry();
-      co_return;
+      co_return true;
     }
     linked.is_being_imported = true;
     if (!linked.inode || check_result(entry, co_await add_link(entry, *linked.inode))) {
-      entry.work = std::max(entry.work, linked.work);
-      if (const std::optional<InodeId> inode = co_await import_inode(entry)) linked.inode = inode;
-      linked.is_imported = linked.inode.has_value();
+      const std::optional<InodeId> inode = co_await import_inode(entry);
+      if (inode) linked.inode = inode;
+      linked.is_imported = inode.has_value();
       linked.is_interrupted = entry.is_interrupted;
-      if (linked.is_imported) linked.work = entry.work;
     }
+    const bool has_name = linked.is_imported;
     linked.is_being_imported = false;
     for (const auto waiter : std::exchange(linked.waiters, {})) waiter.resume();
+    co_return has_name;
+  }
+
+  /// Returns whether this user has created `existing` as the copy of the present version of `entry`.
+  [[nodiscard]] bool is_own_copy(const SourceEntry& entry, const Attributes& existing) const {
+    const std::optional<ImportRecord> record = find_import_record(existing);
+    return record && record->importer_uid == credentials_.uid && record->source_tag == entry.source.get_tag();
   }
 
   /// Ignores lasting errors, which the import then meets again.
   Task<> find_linked_inodes(SourceEntry entry) {
-    if (entry.open_error) co_return;
-    load_remaining_work(entry);
-    const bool is_directory = S_ISDIR(entry.status.st_mode);
-    if (!is_directory && !has_several_names(entry)) co_return;
-    if (!is_directory) get_linked_inode(entry).source_tags.push_back(get_source_tag(entry));
+    if (entry.open_error || (entry.get_type() != FileType::directory && !entry.has_several_names()))
+      co_return;
     const Result<StatReply> existing = co_await stat_destination(entry.destination);
     if (!existing && existing.error().status == Status::retry)
       is_link_search_incomplete_ = !check_result(entry, existing);
-    if (!existing || (entry.status.st_mode & S_IFMT) != get_type_bits(existing->attributes.type)) co_return;
-    const Attributes& attributes = existing->attributes;
-    if (!is_directory) {
-      if (!is_size_resumable(entry, attributes)) co_return;
-      LinkedInode& linked = get_linked_inode(entry);
-      linked.inode = attributes.inode;
-      linked.work = std::max(linked.work, entry.work);
-      co_return;
-    }
-    if (const Result<std::vector<std::string>> names = entry.source.read_names())
-      co_await visit_children(entry, attributes.inode, *names, &Importer::find_linked_inodes);
-  }
-
-  static std::size_t hash_version(const struct stat& status) {
-    return absl::HashOf(status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-  }
-
-  Task<> count_versions(SourceEntry entry) {
-    if (entry.open_error) co_return;
-    if (has_contents(entry)) {
-      const auto [position, is_new] = is_version_repeated_.try_emplace(hash_version(entry.status), false);
-      position->second = !is_new;
-    } else if (S_ISDIR(entry.status.st_mode)) {
-      if (const Result<std::vector<std::string>> names = entry.source.read_names())
-        co_await visit_children(entry, InodeId{}, *names, &Importer::count_versions);
+    if (!existing || existing->attributes.type != entry.get_type()) co_return;
+    if (entry.has_several_names()) {
+      if (is_own_copy(entry, existing->attributes))
+        get_linked_inode(entry).inode = existing->attributes.inode;
+    } else if (const Result<std::vector<std::string>> names = entry.source.read_names()) {
+      co_await visit_children(entry, existing->attributes.inode, *names, &Importer::find_linked_inodes);
     }
   }
 
   /// Returns the inode at the destination of `entry`. If the entry may be absent, `create` is run first.
   Task<Result<DestinationInode>> find_or_create_name(const SourceEntry& entry,
                                                      Task<Result<InodeReply>> create) {
-    if (entry.work == RemainingWork::all) {
+    if (entry.parent == nullptr || entry.parent->is_pending) {
       const Result<InodeReply> created = co_await create;
       if (created) co_return DestinationInode{created->inode};
       if (!options_.is_resumed || created.error().status != Status::exists)
@@ -311,69 +259,107 @@ class Importer {
   }
 
   Task<Result<InodeReply>> create_inode(const SourceEntry& entry) {
-    const mode_t mode = entry.status.st_mode;
-    if (S_ISDIR(mode))
-      co_return co_await walker_.call(Mkdir{entry.destination, get_initial_mode(entry.status)});
-    if (!S_ISLNK(mode)) {
+    const std::uint64_t tag = entry.source.get_tag();
+    if (entry.get_type() == FileType::directory)
+      co_return co_await walker_.call(Mkdir{.location = entry.destination, .mode = 0700, .source_tag = tag});
+    if (entry.get_type() != FileType::symlink) {
       co_return co_await walker_.call(Create{.location = entry.destination,
-                                             .mode = get_initial_mode(entry.status),
-                                             .type = get_file_type(mode),
-                                             .device_number = entry.status.st_rdev});
+                                             .mode = 0600,
+                                             .type = entry.get_type(),
+                                             .device_number = entry.get_status().st_rdev,
+                                             .source_tag = tag});
     }
     const Result<std::string> target = entry.source.read_link_target();
     if (!target) co_return std::unexpected(target.error());
-    co_return co_await walker_.call(Symlink{entry.destination, *target});
+    co_return co_await walker_.call(Symlink{entry.destination, *target, tag});
   }
 
-  /// Advances entry.work with each step that succeeds.
+  /// Returns the copy, even if it stays pending.
   Task<std::optional<InodeId>> import_inode(SourceEntry& entry) {
-    load_xattrs(entry);
-    entry.is_hidden_from_importer = is_hidden_from_importer(entry);
     const Result<DestinationInode> destination = co_await find_or_create_name(entry, create_inode(entry));
     if (!check_result(entry, destination)) co_return std::nullopt;
-    if (destination->existing &&
-        !check_result(entry, co_await check_existing_inode(entry, *destination->existing)))
+    const auto& [inode, existing] = *destination;
+    if (existing && !check_result(entry, co_await check_existing_inode(entry, *existing)))
       co_return std::nullopt;
-    if (entry.parent == nullptr) root_inode_ = destination->inode;
-    entry.is_renamed = entry.parent != nullptr && destination->existing &&
-                       (entry.parent->is_renamed || is_renamed(entry.status, *destination->existing));
-    const bool is_directory = S_ISDIR(entry.status.st_mode);
-    if (is_directory ? co_await fill_directory(entry, *destination)
-                     : co_await copy_size(entry, *destination)) {
-      entry.work = std::max(entry.work, RemainingWork::ownership);
-      co_await copy_attributes(entry, *destination);
-      // The contents follow the mtime, which tells a resumed import which version of the source they have.
-      if (has_contents(entry) && options_.copier != nullptr) {
-        const Result<void> copied = co_await copy_contents(entry, *destination);
-        if (!copied) walker_.report_error(entry.path.native(), copied.error());
-      }
+    entry.is_pending = !existing || is_pending(*existing);
+    if (existing && find_import_record(*existing).value_or(ImportRecord{}).has_omissions) {
+      walker_.report_error(
+          entry.path.native(),
+          make_conflict("its import omitted the owner or other attributes; set them, or import it anew")
+              .error());
     }
+    if (entry.get_type() == FileType::directory && !co_await fill_directory(entry, *destination))
+      co_return inode;
+    if (entry.is_pending && !check_result(entry, co_await finish_inode(entry, inode))) co_return inode;
+    if (options_.copier != nullptr && entry.has_contents() &&
+        !check_result(entry, co_await copy_contents(entry, *destination)))
+      co_return inode;
     walker_.count_entry();
-    co_return destination->inode;
+    co_return inode;
   }
 
-  [[nodiscard]] std::int64_t get_source_tag(const SourceEntry& entry) const {
-    return make_source_tag(entry.path, options_.source_directory, root_inode_);
+  /// Fails unless this run can finish `existing`, or it is finished and equals the source's present version.
+  Task<Result<void>> check_existing_inode(const SourceEntry& entry, const Attributes& existing) {
+    if (existing.type != entry.get_type()) co_return make_conflict();
+    if (is_pending(existing)) {
+      if (awaits_import(existing.type, *existing.ownership, credentials_.uid, entry.source.get_tag()))
+        co_return {};
+      const std::uint32_t importer_uid = find_import_record(existing)->importer_uid;
+      if (importer_uid != credentials_.uid) {
+        co_return make_conflict(fmt::format(
+            "uid {} began this incomplete copy; resume as that user, or remove it", importer_uid));
+      }
+      co_return make_conflict(
+          is_own_copy(entry, existing)
+              ? "the incomplete copy no longer has mode 700 or 600 and its first owner, so users may have "
+                "changed it"
+              : "the incomplete copy is of another source, or of an earlier version, and is kept");
+    }
+    if (existing.type == FileType::directory) co_return {};
+    const SizeGroup& size = *existing.size;
+    if (std::cmp_not_equal(size.size, entry.get_status().st_size) ||
+        size.mtime_ns != convert_time(entry.get_status().st_mtim).time_ns ||
+        (entry.has_contents() && !needs_imported_contents(existing)))
+      co_return make_conflict();
+    if (existing.type != FileType::symlink) co_return {};
+    const Result<ReadlinkReply> link = co_await walker_.call(Readlink{existing.inode});
+    if (!link) co_return std::unexpected(link.error());
+    if (link->target != entry.source.read_link_target()) co_return make_conflict();
+    co_return {};
   }
 
-  bool may_have_other_source(const SourceEntry& entry, const Attributes& existing) {
-    const std::int64_t recorded_tag = existing.size->recovery.content_mtime_ns;
-    // Release 0.3 and earlier recorded none.
-    if (recorded_tag == 0) return entry.is_renamed && is_version_repeated_[hash_version(entry.status)];
-    const auto is_match = [&](std::int64_t tag) { return matches_source_tag(recorded_tag, tag); };
-    // The source's link count may have changed since the import.
-    const std::int64_t path_tag = get_source_tag(entry);
-    return !is_match(path_tag) && !is_match(make_linked_source_tag(path_tag, entry.status)) &&
-           !(has_several_names(entry) && std::ranges::any_of(get_linked_inode(entry).source_tags, is_match));
+  Task<Result<void>> finish_inode(const SourceEntry& entry, InodeId inode) {
+    bool has_omissions = false;
+    Result<ImportedAttributes> attributes =
+        read_imported_attributes(entry.source, credentials_, [&](const Error& error) {
+          has_omissions = true;
+          walker_.report_error(entry.path.native(), error);
+        });
+    if (!attributes) co_return std::unexpected(attributes.error());
+    if (entry.has_contents()) attributes->size = entry.get_status().st_size;
+    attributes->has_omissions = has_omissions;
+    // A resume may still add contents or names, and reports the omissions.
+    attributes->keeps_record = entry.has_contents() || entry.has_several_names() || has_omissions;
+    const Result<EmptyReply> finished =
+        co_await walker_.call(FinishImport{inode, entry.source.get_tag(), std::move(*attributes)});
+    if (finished) co_return {};
+    if (finished.error().status != Status::exists) co_return std::unexpected(finished.error());
+    // Another run may have finished it.
+    const Result<StatReply> current = co_await stat_destination(inode);
+    if (!current) co_return std::unexpected(current.error());
+    if (is_pending(current->attributes))
+      co_return make_conflict("the incomplete copy was changed, and is kept");
+    co_return co_await check_existing_inode(entry, current->attributes);
   }
 
   Task<Result<void>> copy_contents(const SourceEntry& entry, const DestinationInode& destination) {
-    if (destination.existing && may_have_other_source(entry, *destination.existing)) {
-      co_return require_contents(destination.inode,
-                                 "the copy lacks contents, and may have another source: it or a directory "
-                                 "above it was renamed or linked");
+    if (destination.existing && !is_own_copy(entry, *destination.existing)) {
+      co_return require_contents(
+          destination.inode,
+          "the copy lacks contents, and may have another source: this user did not import it "
+          "from this file");
     }
-    co_return co_await options_.copier->copy_contents(entry.source.get_descriptor_path(), entry.status,
+    co_return co_await options_.copier->copy_contents(entry.source.get_descriptor_path(), entry.get_status(),
                                                       destination.inode);
   }
 
@@ -384,125 +370,20 @@ class Importer {
     return {};
   }
 
-  /// Reports the files at or below `entry`, which has no source, that still lack their contents.
+  /// Reports the inodes at or below `entry`, which has no source, that are pending or lack their contents.
   Task<> check_unmatched_entry(TreeEntry entry) {
     Result<void> result;
-    if (entry.is_directory()) {
+    if (is_pending(entry.attributes)) {
+      result = make_conflict("the copy is incomplete, and the source lacks this name");
+    } else if (entry.is_directory()) {
       result = co_await walker_.visit_children(
-          entry, Groups::size, [this](TreeEntry child) { return check_unmatched_entry(std::move(child)); });
-    } else if (needs_imported_contents(entry.attributes)) {
+          entry, Groups::ownership | Groups::size,
+          [this](TreeEntry child) { return check_unmatched_entry(std::move(child)); });
+    } else if (options_.copier != nullptr && needs_imported_contents(entry.attributes)) {
       result =
           require_contents(entry.attributes.inode, "the copy lacks contents, and the source lacks this name");
     }
     if (!result) walker_.report_entry_error(entry, result.error());
-  }
-
-  static bool has_source_attributes(const SourceEntry& entry, const Attributes& existing) {
-    return has_source_ownership(entry.status, *existing.ownership) &&
-           (!entry.xattrs || entry.xattrs->empty() || existing.xattr->xattr_count >= entry.xattrs->size());
-  }
-
-  static bool has_contents(const SourceEntry& entry) {
-    return S_ISREG(entry.status.st_mode) && entry.status.st_size != 0;
-  }
-
-  /// Replaces the ACLs of `entry` with a mode that grants no more than they do.
-  void load_xattrs(SourceEntry& entry) {
-    Result<std::vector<Xattr>> xattrs =
-        S_ISLNK(entry.status.st_mode) ? std::vector<Xattr>{} : entry.source.read_xattrs();
-    if (!check_result(entry, xattrs)) {
-      entry.status.st_mode &= ~static_cast<mode_t>(S_IRWXG | S_IRWXO);
-      return;
-    }
-    for (const Xattr& xattr : *xattrs) entry.status.st_mode = restrict_mode(entry.status.st_mode, xattr);
-    if (std::ranges::any_of(*xattrs, is_extended_acl)) {
-      walker_.report_error(entry.path.native(),
-                           {.status = Status::not_supported,
-                            .message = fmt::format("ACLs are not imported; the mode is {:04o}",
-                                                   entry.status.st_mode & 07777U)});
-    }
-    std::erase_if(*xattrs, is_acl);
-    entry.xattrs = std::move(*xattrs);
-  }
-
-  [[nodiscard]] std::array<std::uint32_t, 2> get_importer_uids() const {
-    return {options_.uid, state_.get_owner_uid().value_or(options_.uid)};
-  }
-
-  /// In a complete directory, another user can have taken a name that the import failed to create.
-  [[nodiscard]] bool is_own_inode(const SourceEntry& entry, const Attributes& existing) const {
-    return entry.is_in_incomplete_directory() ||
-           std::ranges::count(get_importer_uids(), existing.ownership->uid) != 0;
-  }
-
-  [[nodiscard]] bool is_size_resumable(const SourceEntry& entry, const Attributes& existing) const {
-    return (has_source_size(entry.status, existing) && has_source_mtime(entry.status, existing)) ||
-           (entry.work == RemainingWork::all && is_own_inode(entry, existing) &&
-            has_initial_times(entry.status, existing));
-  }
-
-  [[nodiscard]] bool is_hidden_from_importer(const SourceEntry& entry) const {
-    const std::uint32_t importer_uid = state_.get_owner_uid().value_or(0);
-    if (importer_uid == 0 || importer_uid == walker_.get_effective_uid()) return false;
-    const mode_t access_bit = S_ISDIR(entry.status.st_mode) ? S_IXOTH : S_IROTH;
-    return (entry.parent != nullptr && entry.parent->is_hidden_from_importer) ||
-           (entry.status.st_uid != importer_uid && (entry.status.st_mode & access_bit) == 0);
-  }
-
-  /// Fails unless `existing` is a copy of the source's present version, complete or not.
-  Task<Result<void>> check_existing_inode(const SourceEntry& entry, const Attributes& existing) {
-    if ((entry.status.st_mode & S_IFMT) != get_type_bits(existing.type)) co_return make_conflict();
-    // That user may have made both the entry and its marker, and could read whatever is added to it.
-    if (entry.work == RemainingWork::all && entry.is_hidden_from_importer &&
-        existing.ownership->uid == state_.get_owner_uid()) {
-      co_return make_conflict(fmt::format(
-          "uid {} owns the incomplete copy, but may lack access to the source; remove the copy, or "
-          "take it with `chown -R`, and resume",
-          existing.ownership->uid));
-    }
-    if (existing.type == FileType::directory) {
-      if (entry.work == RemainingWork::all && !is_own_inode(entry, existing)) co_return make_conflict();
-      const bool is_accessible = (existing.ownership->mode & (S_IRWXG | S_IRWXO)) != 0;
-      if (entry.work == RemainingWork::all && !entry.is_in_incomplete_directory() && is_accessible)
-        co_return make_conflict("the incomplete copy no longer has mode 700, so users may have changed it");
-      co_return {};
-    }
-    if (!is_size_resumable(entry, existing)) co_return make_conflict();
-    if (existing.type != FileType::symlink) co_return {};
-    const Result<ReadlinkReply> link = co_await walker_.call(Readlink{existing.inode});
-    if (!link) co_return std::unexpected(link.error());
-    if (link->target != entry.source.read_link_target()) co_return make_conflict();
-    co_return {};
-  }
-
-  Task<bool> copy_times(SourceEntry& entry, InodeId inode) {
-    const struct stat& status = entry.status;
-    if (!is_time_representable(status.st_atim) || !is_time_representable(status.st_mtim)) {
-      walker_.report_error(
-          entry.path.native(),
-          {.status = Status::not_supported,
-           .message = "a time outside the years 1678 to 2262 is replaced with the nearest one"});
-    }
-    co_return check_result(entry, co_await walker_.call(SetTimes{inode, convert_time(status.st_atim),
-                                                                 convert_time(status.st_mtim), false}));
-  }
-
-  /// Copies the size and the times of a non-directory. Returns whether it has them.
-  Task<bool> copy_size(SourceEntry& entry, const DestinationInode& destination) {
-    if (destination.existing && has_source_mtime(entry.status, *destination.existing)) co_return true;
-    const std::int64_t path_tag = get_source_tag(entry);
-    const std::int64_t tag =
-        has_several_names(entry) ? make_linked_source_tag(path_tag, entry.status) : path_tag;
-    // The file must have contents from now on, so reads fail until they are copied. An acquisition without a
-    // writer takes no lock, stores the tag, and fails unless the file is still new.
-    const SetSize request{.location = destination.inode,
-                          .size = static_cast<std::uint64_t>(entry.status.st_size),
-                          .is_written = true,
-                          .step = write_lock::Acquire{.should_truncate = true, .content_mtime_ns = tag}};
-    const bool has_size = !has_contents(entry) ||
-                          (destination.existing && has_source_size(entry.status, *destination.existing));
-    if (!has_size && !check_result(entry, co_await walker_.call(request))) co_return false;
-    co_return co_await copy_times(entry, destination.inode);
   }
 
   /// An entry that the source now lacks, as below an unmounted file system, may be incomplete. So its
@@ -512,8 +393,8 @@ class Importer {
     const std::set<std::string_view> source_names{names.begin(), names.end()};
     const auto check_name = [&](TreeEntry child) -> Task<> {
       if (source_names.contains(child.location.path)) co_return;
-      if (entry.work != RemainingWork::all) {
-        if (co_await walker_.refresh_entry(child, Groups::size))
+      if (!entry.is_pending) {
+        if (co_await walker_.refresh_entry(child, Groups::ownership | Groups::size))
           co_await check_unmatched_entry(std::move(child));
         co_return;
       }
@@ -528,97 +409,23 @@ class Importer {
       entry.is_interrupted = true;
   }
 
-  /// Copies the entries and the times of a directory. Returns whether other users may now enter it.
+  /// Returns whether the directory has all its names.
   Task<bool> fill_directory(SourceEntry& entry, const DestinationInode& destination) {
     const Result<std::vector<std::string>> names = entry.source.read_names();
     if (!check_result(entry, names)) co_return false;
-    // A complete directory keeps the times of a user's change.
-    const bool needs_times =
-        entry.work == RemainingWork::all ||
-        (state_.has_markers_in(destination.inode) && has_source_mtime(entry.status, *destination.existing));
-    if (destination.existing && (entry.work == RemainingWork::all || options_.copier != nullptr))
-      co_await check_extra_names(entry, *destination.existing, *names);
+    if (destination.existing) co_await check_extra_names(entry, *destination.existing, *names);
     co_await visit_children(entry, destination.inode, *names, &Importer::import_entry);
-    if (entry.is_interrupted || (needs_times && !co_await copy_times(entry, destination.inode)))
-      co_return false;
-    if (state_.get_remaining_work(entry.destination) != RemainingWork::all) co_return true;
-    co_return check_result(entry,
-                           co_await state_.set_remaining_work(entry.destination, RemainingWork::ownership));
-  }
-
-  /// Copies the xattrs, the owner and the mode. An entry whose ACL is unreadable stays the caller's.
-  Task<> copy_attributes(SourceEntry& entry, const DestinationInode& destination) {
-    if (entry.work == RemainingWork::none && may_lack_markers_ &&
-        !has_source_attributes(entry, *destination.existing)) {
-      check_result(entry,
-                   Result<void>{make_conflict("the owner, mode or xattrs differ, and the copy was renamed; "
-                                              "if its import had errors, resume under its old name")});
-    }
-    if (entry.work == RemainingWork::none || !entry.xattrs) co_return;
-    const Status xattr_status = co_await copy_xattrs(entry, destination);
-    // The final mode may forbid a resumed import to add the xattrs for which the disks had no space.
-    const bool is_disk_full = xattr_status == Status::no_space && are_within_limits(*entry.xattrs);
-    if (entry.is_interrupted || is_disk_full ||
-        (entry.work < RemainingWork::xattrs && !co_await copy_ownership(entry, destination)))
-      co_return;
-    entry.work = xattr_status == Status::ok ? RemainingWork::none : RemainingWork::xattrs;
-  }
-
-  /// Status::no_space precedes other errors in the result.
-  Task<Status> copy_xattrs(SourceEntry& entry, const DestinationInode& destination) {
-    // The final mode may forbid even the attempt to set an existing xattr.
-    Result<ListXattrReply> existing;
-    if (destination.existing && !entry.xattrs->empty())
-      existing = co_await walker_.call(ListXattr{destination.inode});
-    if (!check_result(entry, existing)) co_return existing.error().status;
-    Status status = Status::ok;
-    for (const Xattr& xattr : *entry.xattrs) {
-      if (std::ranges::count(existing->names, xattr.name) != 0) continue;
-      const Result<EmptyReply> reply =
-          co_await walker_.call(SetXattr{destination.inode, xattr.name, xattr.value, XattrCondition::create});
-      if (reply || reply.error().status == Status::exists) continue;
-      check_result(entry, reply);
-      if (status != Status::no_space) status = reply.error().status;
-    }
-    co_return status;
-  }
-
-  Task<bool> copy_ownership(SourceEntry& entry, const DestinationInode& destination) {
-    const struct stat& status = entry.status;
-    if (destination.existing) {
-      const OwnershipGroup& ownership = *destination.existing->ownership;
-      if (has_source_ownership(status, ownership)) co_return true;
-      const bool is_mode_changed = entry.work == RemainingWork::owner && !S_ISLNK(status.st_mode) &&
-                                   (ownership.mode & 01777U) != (status.st_mode & 01777U);
-      if (is_mode_changed || !is_intermediate_ownership(status, ownership, get_importer_uids()))
-        co_return check_result(entry, Result<void>{make_conflict()});
-    }
-    const bool has_owner = check_result(
-        entry, co_await walker_.call(Chown{destination.inode, status.st_uid, status.st_gid, false}));
-    if (entry.is_interrupted) co_return false;
-    // The mode follows the owner, because chown clears set-id bits. They must not apply to the caller's ids.
-    const std::uint32_t mode = status.st_mode & (has_owner ? 07777U : 01777U);
-    const bool has_mode = S_ISLNK(status.st_mode) || (!destination.existing && !S_ISDIR(status.st_mode) &&
-                                                      mode == get_initial_mode(status));
-    if (!has_mode && !check_result(entry, co_await walker_.call(Chmod{destination.inode, mode})))
-      co_return false;
-    entry.work = RemainingWork::owner;
-    co_return has_owner;
+    co_return !entry.is_pending || (!entry.is_interrupted && !entry.lacks_names);
   }
 
   TreeWalker& walker_;
   const ImportOptions& options_;
   Location root_;
-  InodeId root_inode_{};
-  ImportState state_;
+  Credentials credentials_ = walker_.get_effective_credentials();
   std::size_t max_directory_task_count_ = get_max_directory_task_count();
   std::size_t directory_task_count_ = 0;
   std::map<std::string, LinkedInode> linked_inodes_;  ///< By SourceIdentity::with_handle.
   std::map<std::string, std::string> handles_by_ctime_;
-  /// By hash_version: whether several files of the source have that size and mtime.
-  absl::flat_hash_map<std::size_t, bool> is_version_repeated_;
-  /// The root was renamed, and has no markers under its present name.
-  bool may_lack_markers_ = false;
   /// Going on could create a second inode for a file with several names.
   bool is_link_search_incomplete_ = false;
 };

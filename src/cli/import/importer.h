@@ -11,7 +11,6 @@ struct ImportOptions {
   std::filesystem::path source_directory;
   Location destination;
   ContentCopier* copier = nullptr;  ///< Null: the files get no contents.
-  std::uint32_t uid = 0;            ///< Of the calls.
   bool is_resumed = false;          ///< Existing entries are completed instead of refused.
 };
 

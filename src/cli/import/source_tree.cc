@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/limits.h>
 #include <sys/xattr.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
@@ -54,6 +55,14 @@ Result<SourceInode> SourceInode::open(int parent, const std::string& name) {
 
 std::string SourceInode::get_descriptor_path() const {
   return fmt::format("/proc/self/fd/{}", descriptor_.get());
+}
+
+std::uint64_t SourceInode::get_tag() const {
+  const std::string text = S_ISDIR(status_.st_mode)
+                               ? std::to_string(status_.st_ino)
+                               : fmt::format("{} {} {}.{}", status_.st_ino, status_.st_size,
+                                             status_.st_mtim.tv_sec, status_.st_mtim.tv_nsec);
+  return XXH3_64bits(text.data(), text.size()) | 1U;
 }
 
 SourceIdentity SourceInode::read_identity() const {

@@ -38,6 +38,9 @@ class SourceInode {
   /// Returns bytes that differ between two inodes, even if the later one reuses the number of the earlier
   /// one.
   [[nodiscard]] SourceIdentity read_identity() const;
+  /// Returns the ImportRecord::source_tag of the present version. All names of an inode have the same, and a
+  /// rename or a remount keeps it.
+  [[nodiscard]] std::uint64_t get_tag() const;
   [[nodiscard]] Result<std::vector<Xattr>> read_xattrs() const;
   [[nodiscard]] Result<std::vector<std::string>> read_names() const;
   [[nodiscard]] Result<std::string> read_link_target() const;

@@ -81,7 +81,7 @@ AnyRequest make_default_request(std::string_view operation_name) {
     throw JsonError{"key \"op\": unknown operation " + quote_excerpt(operation_name)};
   } else {
     using Request = std::variant_alternative_t<Index, AnyRequest>;
-    if (schema<Request>.name == operation_name) return Request{};
+    if (!std::same_as<Request, FinishImport> && schema<Request>.name == operation_name) return Request{};
     return make_default_request<Index + 1>(operation_name);
   }
 }

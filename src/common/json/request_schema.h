@@ -116,6 +116,10 @@ inline constexpr auto schema<Unlock> = Schema{"unlock", Effect::mutation, allow(
 template <>
 inline constexpr auto schema<Locate> = Schema{"locate", Effect::read};
 
+// Its name appears in errors. It has no JSON form, and the parser does not know it.
+template <>
+inline constexpr auto schema<FinishImport> = Schema{"finish_import", Effect::mutation};
+
 /// Calls `visit(field)` for each field of `Request`.
 template <class Request, class Visitor>
 void for_each_field(Visitor visit) {

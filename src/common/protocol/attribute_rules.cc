@@ -85,6 +85,13 @@ Status check_times_access(const Credentials& credentials, FileType type, const O
   return has_access(credentials, type, ownership, write_access) ? Status::ok : Status::access_denied;
 }
 
+bool awaits_import(FileType type, const OwnershipGroup& ownership, std::uint32_t uid,
+                   std::uint64_t source_tag) {
+  return ownership.extension &&
+         ownership.extension->import_record == ImportRecord{source_tag, uid, /*is_pending=*/true} &&
+         ownership.uid == uid && (type == FileType::symlink || (ownership.mode & 077U) == 0);
+}
+
 Status change_xattr(std::vector<Xattr>& xattrs, const std::string& name, const std::string* value,
                     XattrCondition condition) {
   auto position = std::ranges::lower_bound(xattrs, name, {}, &Xattr::name);

@@ -31,6 +31,11 @@ namespace fieldlock {
 [[nodiscard]] Status check_times_access(const Credentials& credentials, FileType type,
                                         const OwnershipGroup& ownership, TimeUpdate atime, TimeUpdate mtime);
 
+/// Returns whether `uid` has created the inode as the copy of `source_tag`, has not finished it, and has not
+/// opened it to others.
+[[nodiscard]] bool awaits_import(FileType type, const OwnershipGroup& ownership, std::uint32_t uid,
+                                 std::uint64_t source_tag);
+
 /// `xattrs` is sorted by name. A null `value` removes the xattr. It checks no permission.
 [[nodiscard]] Status change_xattr(std::vector<Xattr>& xattrs, const std::string& name,
                                   const std::string* value, XattrCondition condition);

@@ -35,15 +35,18 @@ struct CreateOperation {
   std::uint64_t device_number = 0;
   FileCreation file_creation = FileCreation::plain;
   std::uint16_t umask = 0;
+  std::uint64_t source_tag = 0;
 };
 struct MkdirOperation {
   std::uint16_t mode = 0;
   std::uint32_t fragment_count = 0;
   std::uint32_t server_count = 0;
   std::uint16_t umask = 0;
+  std::uint64_t source_tag = 0;
 };
 struct SymlinkOperation {
   std::string link_target;
+  std::uint64_t source_tag = 0;
 };
 /// The target is the new name.
 struct LinkOperation {
@@ -111,6 +114,10 @@ struct SetXattrOperation {
 };
 struct RemoveXattrOperation {
   std::string name;
+};
+struct FinishImportOperation {
+  std::uint64_t source_tag = 0;
+  ImportedAttributes attributes;
 };
 /// Some of a client's holds on one inode: those with `tokens`, or with `is_complement` all others.
 struct HoldSelection {
@@ -186,7 +193,7 @@ using Operation =
     std::variant<CreateOperation, MkdirOperation, SymlinkOperation, LinkOperation, UnlinkOperation,
                  RmdirOperation, RenameOperation, ChmodOperation, ChownOperation, SetSizeOperation,
                  SetTimesOperation, SetXattrOperation, RemoveXattrOperation, LockOperation, UnlockOperation,
-                 ContentOperation, SetAclOperation>;
+                 ContentOperation, SetAclOperation, FinishImportOperation>;
 
 /// An explicit lock that the client believes it holds. A write to one of `groups` fails with lock_lost unless
 /// the lock is still held under `token`.

@@ -82,6 +82,25 @@ Status validate_publication(const Publication& publication) {
   return ranges.get_status() != Status::ok ? ranges.get_status() : require(is_valid);
 }
 
+Status validate_xattr(const Xattr& xattr) {
+  const Status status = validate_xattr_name(xattr.name);
+  if (status != Status::ok) return status;
+  return require(xattr.value.size() <= max_xattr_value_bytes, Status::value_too_large);
+}
+
+Status validate_imported_attributes(const ImportedAttributes& attributes) {
+  std::size_t byte_count = 0;
+  for (const Xattr& xattr : attributes.xattrs) {
+    if (const Status status = validate_xattr(xattr); status != Status::ok) return status;
+    byte_count += xattr.name.size() + xattr.value.size();
+  }
+  return require(attributes.xattrs.size() <= max_xattr_count && byte_count <= max_xattr_total_bytes &&
+                 std::ranges::adjacent_find(attributes.xattrs, std::greater_equal{}, &Xattr::name) ==
+                     attributes.xattrs.end() &&
+                 validate_acl(attributes.access_acl) == Status::ok &&
+                 validate_acl(attributes.default_acl) == Status::ok);
+}
+
 bool needs_name(const Operation& operation) {
   return operation.index() <= Operation{RenameOperation{}}.index();
 }
@@ -115,11 +134,8 @@ Status validate_operation(const Operation& operation) {
           [](const SetAclOperation& set) {
             return set.kind <= AclKind::last ? validate_acl(set.acl) : Status::invalid_argument;
           },
-          [](const SetXattrOperation& set) {
-            const Status status = validate_xattr_name(set.xattr.name);
-            if (status != Status::ok) return status;
-            return require(set.xattr.value.size() <= max_xattr_value_bytes, Status::value_too_large);
-          },
+          [](const SetXattrOperation& set) { return validate_xattr(set.xattr); },
+          [](const FinishImportOperation& finish) { return validate_imported_attributes(finish.attributes); },
           [](const RemoveXattrOperation& remove) { return validate_xattr_name(remove.name); },
           [](const LockOperation& lock) { return validate_lock(lock.groups, lock.replaced_holds); },
           [](const UnlockOperation& unlock) {

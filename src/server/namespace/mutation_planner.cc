@@ -17,6 +17,8 @@ namespace {
 bool is_growth(const Operation& operation) {
   if (const Publication* publication = find_publication(operation))
     return !publication->blocks.empty() || !publication->payload_pieces.empty();
+  if (const auto* finish = std::get_if<FinishImportOperation>(&operation))
+    return !finish->attributes.xattrs.empty();
   return std::holds_alternative<CreateOperation>(operation) ||
          std::holds_alternative<MkdirOperation>(operation) ||
          std::holds_alternative<SymlinkOperation>(operation) ||
@@ -190,8 +192,13 @@ void MutationPlanner::erase_entry(const NameSlot& slot, bool is_counted) {
 }
 
 OwnershipGroup MutationPlanner::make_ownership(const NameSlot& slot, FileType type, std::uint16_t mode,
-                                               std::uint16_t umask) const {
-  return make_new_ownership(get_credentials(), slot.directory_ownership, type, mode, umask);
+                                               std::uint16_t umask, std::uint64_t source_tag) const {
+  OwnershipGroup ownership =
+      make_new_ownership(get_credentials(), slot.directory_ownership, type, mode, umask);
+  if (source_tag == 0) return ownership;
+  if (type != FileType::symlink) ownership.mode = mode & 0700U;
+  ownership.set_extension({.import_record = ImportRecord{source_tag, ownership.uid, /*is_pending=*/true}});
+  return ownership;
 }
 
 std::expected<LocalInode, Status> MutationPlanner::resolve_inode() {

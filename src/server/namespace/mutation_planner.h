@@ -64,7 +64,7 @@ class MutationPlanner {
   [[nodiscard]] OwnershipQuery::Fact read_ownership(InodeId inode);
   /// Returns the ownership of a new inode in the directory of `slot`.
   [[nodiscard]] OwnershipGroup make_ownership(const NameSlot& slot, FileType type, std::uint16_t mode,
-                                              std::uint16_t umask) const;
+                                              std::uint16_t umask, std::uint64_t source_tag) const;
 
   /// Resolves the target of an operation on attributes, and locks its ownership shared.
   [[nodiscard]] std::expected<LocalInode, Status> resolve_inode();
@@ -118,6 +118,7 @@ Status plan_operation(MutationPlanner& planner, const SetSizeOperation& operatio
 Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operation);
 Status plan_operation(MutationPlanner& planner, const SetXattrOperation& operation);
 Status plan_operation(MutationPlanner& planner, const RemoveXattrOperation& operation);
+Status plan_operation(MutationPlanner& planner, const FinishImportOperation& operation);
 Status plan_operation(MutationPlanner& planner, const LockOperation& operation);
 Status plan_operation(MutationPlanner& planner, const UnlockOperation& operation);
 Status plan_operation(MutationPlanner& planner, const ContentOperation& operation);

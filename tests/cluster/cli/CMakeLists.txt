@@ -1,2 +1,2 @@
-add_test_suite(command_test fieldlock_cluster_test_support)
+add_test_suite(command_test fieldlock_cluster_test_support fieldlock_cli)
 add_dependencies(command_test fieldlock)

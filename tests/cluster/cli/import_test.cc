@@ -2,12 +2,14 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <fstream>
 
+#include "cli/import/source_tree.h"
 #include "cluster/cli/command_fixture.h"
 #include "cluster/support/take_value.h"
+#include "common/base/acl_rules.h"
+#include "fieldlock/acl.h"
 
 namespace fieldlock {
 namespace {
@@ -42,13 +44,24 @@ class ImportTest : public CommandFixture {
     EXPECT_EQ(actual.link->link_count, expected.st_nlink);
   }
 
-  /// Leaves what an import to /copy does in its first calls.
-  void create_interrupted_root() {
-    const XXH128_hash_t hash = XXH3_128bits("copy", 4);
-    const std::string text = fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-    take_value(client_.call(Mkdir{"/.fieldlock-import-" + text, 0700}));
-    take_value(client_.call(Create{fmt::format("/.fieldlock-import-{0}/1-{0}.all", text), 0600}));
-    take_value(client_.call(Mkdir{"/copy", 0700}));
+  std::uint64_t get_tag(const std::string& name) const {
+    return take_value(cli::SourceInode::open(AT_FDCWD, source_ / name)).get_tag();
+  }
+
+  // These leave what an import to /copy does first for an entry.
+  void create_pending_directory(const std::string& name) {
+    take_value(client_.call(Mkdir{.location = "/copy/" + name, .mode = 0700, .source_tag = get_tag(name)}));
+  }
+  void create_pending_file(const std::string& name, const CallOptions& options = {}) {
+    take_value(client_.call(Create{.location = "/copy/" + name, .mode = 0600, .source_tag = get_tag(name)},
+                            options));
+  }
+
+  /// Returns false if the source's file system has no ACLs.
+  bool set_source_acl(const std::string& name, AclKind kind, const Acl& acl) const {
+    const std::string value = encode_acl_xattr(normalize_acl(acl));
+    return setxattr((source_ / name).c_str(), std::string{get_acl_xattr_name(kind)}.c_str(), value.data(),
+                    value.size(), 0) == 0;
   }
 
   fs::path source_ = cluster_.get_temporary_directory() / "source";
@@ -88,36 +101,75 @@ TEST_F(ImportTest, CopiesXattrs) {
   EXPECT_EQ(take_value(client_.call(GetXattr{"/copy/sub", "user.empty"})).value, "");
 }
 
-TEST_F(ImportTest, DoesNotTurnAnAclMaskIntoGroupAccess) {
+TEST_F(ImportTest, CopiesTheXattrsOfASymlink) {
+  fs::create_symlink("absent", source_ / "symlink");
+  if (lsetxattr((source_ / "symlink").c_str(), "trusted.a", "b", 1, 0) != 0) GTEST_SKIP() << "needs root";
+  expect_success({"import", source_, "/copy"});
+  EXPECT_EQ(take_value(client_.call(GetXattr{get_attributes("/copy/symlink").inode, "trusted.a"})).value,
+            "b");
+}
+
+TEST_F(ImportTest, CopiesAclsAndInheritsNone) {
   write_file("file", 1);
-  // Version 2, then (tag and permissions, id): user::rw-, user:5003:rw-, group::---, mask::rw-, other::---.
-  const std::array<std::uint32_t, 11> acl{2, 0x60001, ~0U, 0x60002, 5003, 0x4, ~0U, 0x60010, ~0U, 0x20, ~0U};
-  if (setxattr((source_ / "file").c_str(), "system.posix_acl_access", acl.data(), sizeof(acl), 0) != 0)
-    GTEST_SKIP() << "no ACLs in /tmp";
-  expect_failure({"import", source_, "/copy"}, "ACLs are not imported");
+  write_file("sub/plain", 1);
+  const Acl acl = parse_acl("user::rw-,user:5003:rw-,group::---,mask::rw-,other::---").value();
+  if (!set_source_acl("file", AclKind::access, acl)) GTEST_SKIP() << "no ACLs in /tmp";
+  ASSERT_TRUE(set_source_acl("sub", AclKind::default_acl, acl));
+  take_value(client_.call(SetAcl{"/", parse_acl("u::rwx,u:7:rwx,g::-,o::-").value(), AclKind::default_acl}));
+  expect_success({"import", source_, "/copy"});
+  EXPECT_EQ(get_attributes("/copy/file").ownership->get_acl(AclKind::access), acl);
+  EXPECT_EQ(get_attributes("/copy/file").xattr->xattr_count, 0);
+  EXPECT_EQ(get_attributes("/copy/sub").ownership->get_acl(AclKind::default_acl), acl);
+  EXPECT_FALSE(get_attributes("/copy/sub").ownership->has_acl(AclKind::access));
+  for (const char* path : {"/copy", "/copy/sub/plain"})
+    EXPECT_FALSE(get_attributes(path).ownership->has_any_acl());
+  expect_equal_metadata(source_ / "file");
+}
+
+TEST_F(ImportTest, DoesNotTurnTheMaskOfAnOversizedAclIntoGroupAccess) {
+  write_file("file", 1);
+  Acl acl = parse_acl("u::rw,g::-,o::-").value();
+  for (std::uint32_t uid = 1; uid <= max_acl_entry_count; ++uid) acl.push_back({AclTag::user, 6, uid});
+  if (!set_source_acl("file", AclKind::access, acl)) GTEST_SKIP() << "no ACLs in /tmp";
+  expect_failure({"import", source_, "/copy"}, "system.posix_acl_access is omitted");
   EXPECT_EQ(get_attributes("/copy/file").ownership->mode, 0600);
   EXPECT_EQ(get_attributes("/copy/file").xattr->xattr_count, 0);
 }
 
 TEST_F(ImportTest, ResumesAfterEachStep) {
-  for (const std::string name : {"absent", "created", "sized", "sub/linked"}) {
+  for (const std::string name : {"absent", "created", "sub/linked"}) {
     write_file(name, 5);
     fs::permissions(source_ / name, fs::perms{0444});
   }
   fs::create_hard_link(source_ / "sub/linked", source_ / "link");
   fs::create_symlink("target", source_ / "symlink");
-  create_interrupted_root();
-  take_value(client_.call(Mkdir{"/copy/sub", 0700}));
-  for (const std::string name : {"created", "sized", "sub/linked"})
-    take_value(client_.call(Create{"/copy/" + name}));
-  take_value(client_.call(SetSize{.location = "/copy/sized", .size = 5, .is_written = true}));
-  take_value(client_.call(Symlink{"/copy/symlink", "target"}));
+  for (const char* name : {"", "sub"}) create_pending_directory(name);
+  for (const char* name : {"created", "sub/linked"}) create_pending_file(name);
+  take_value(client_.call(Symlink{"/copy/symlink", "target", get_tag("symlink")}));
   for (int round = 0; round < 2; ++round) {
     expect_success({"import", "--resume", source_, "/copy"});
     expect_equal_metadata(source_);
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator{source_})
       expect_equal_metadata(entry.path());
   }
+}
+
+TEST_F(ImportTest, ResumeFinishesNoInodeOfAnotherUserOrSource) {
+  for (const char* name : {"forged", "first", "second"}) write_file(name, 5);
+  create_pending_directory("");
+  take_value(client_.call(Chmod{"/copy", 0777}));
+  create_pending_file("forged", {.credentials = {1000, 1000}});
+  take_value(client_.call(Chmod{"/copy", 0700}));
+  for (const char* name : {"first", "second"}) create_pending_file(name);
+  take_value(client_.call(
+      Rename{.location = "/copy/first", .new_location = "/copy/second", .should_exchange = true}));
+  EXPECT_EQ(run_json({"import", "--resume", source_, "/copy"})["failure_count"], 3);
+  for (const std::string name : {"forged", "first", "second"}) {
+    EXPECT_EQ(get_attributes("/copy/" + name).size->size, 0);
+    take_value(client_.call(Unlink{"/copy/" + name}));
+  }
+  expect_success({"import", "--resume", source_, "/copy"});
+  for (const char* name : {"", "forged", "first", "second"}) expect_equal_metadata(source_ / name);
 }
 
 TEST_F(ImportTest, ResumeKeepsWhatAUserChanged) {
@@ -154,28 +206,22 @@ TEST_F(ImportTest, ResumeChangesNothingThatWasComplete) {
   EXPECT_FALSE(client_.call(Stat{"/copy/removed"}));
 }
 
-// Replaces the script resume_skips_failed_attributes.
-TEST_F(ImportTest, ResumeRepeatsFailedStepsUnlessAUserChangedTheEntry) {
+TEST_F(ImportTest, ResumeReportsAnOmittedOwnerAndChangesNothing) {
   write_file("file", 5);
-  write_file("changed", 5);
-  fs::permissions(source_ / "changed", fs::perms{0644});
-  fs::create_hard_link(source_ / "file", source_ / "sub/link");
+  fs::permissions(source_ / "file", fs::perms{04755});
   take_value(client_.call(Chmod{"/", 0777}));
   // This user may not give files to the source's owner.
   EXPECT_THAT(run_as(54321, {"import", source_, "/copy"}).standard_error, testing::HasSubstr("EPERM"));
-  take_value(client_.call(Chmod{"/copy/changed", 0640}));
-  EXPECT_EQ(run_json({"import", "--resume", source_, "/copy"})["failure_count"], 1);
-  EXPECT_EQ(get_attributes("/copy/changed").ownership->mode, 0640);
-  for (const char* name : {"", "file", "sub", "sub/link", "sub/empty"}) expect_equal_metadata(source_ / name);
-
-  take_value(client_.call(Chmod{"/copy/changed", 0644}));
-  expect_success({"import", "--resume", source_, "/copy"});
-  expect_equal_metadata(source_ / "changed");
+  EXPECT_EQ(get_attributes("/copy/file").ownership->mode, 0755);
+  take_value(client_.call(Chmod{"/copy/file", 0640}));
+  const Attributes changed = get_attributes("/copy/file");
+  expect_failure({"import", "--resume", source_, "/copy"}, "omitted the owner");
+  EXPECT_EQ(get_attributes("/copy/file").ownership, changed.ownership);
   EXPECT_EQ(expect_success({"ls", "/"}), "copy\n");
 }
 
 TEST_F(ImportTest, ResumeRefusesAnIncompleteTreeThatWasOpenedToUsers) {
-  create_interrupted_root();
+  create_pending_directory("");
   take_value(client_.call(Chmod{"/copy", 0755}));
   expect_failure({"import", "--resume", source_, "/copy"}, "no longer has mode 700");
   EXPECT_FALSE(client_.call(Stat{"/copy/sub"}));

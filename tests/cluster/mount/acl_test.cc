@@ -14,7 +14,9 @@ namespace {
 
 constexpr auto access_name = "system.posix_acl_access";
 
-std::string make_value(std::string_view text) { return encode_acl_xattr(normalize_acl(parse_acl(text).value())); }
+std::string make_value(std::string_view text) {
+  return encode_acl_xattr(normalize_acl(parse_acl(text).value()));
+}
 
 int set_acl(const std::string& path, std::string_view text) {
   const std::string value = make_value(text);
@@ -26,7 +28,10 @@ int open_as_user(const TestMount& mount, const char* name, uid_t uid, std::vecto
   const Descriptor root = open_path(mount.get_root(), O_PATH);
   int error_number = 0;
   run_as_user(
-      uid, [&] { error_number = get_error_number(Descriptor{::openat(root.get(), name, O_RDONLY | O_CLOEXEC)}.get()); },
+      uid,
+      [&] {
+        error_number = get_error_number(Descriptor{::openat(root.get(), name, O_RDONLY | O_CLOEXEC)}.get());
+      },
       std::move(gids));
   return error_number;
 }
@@ -34,14 +39,17 @@ int open_as_user(const TestMount& mount, const char* name, uid_t uid, std::vecto
 TEST_F(Mount, ACopyOfAFileWithAnAclOpensNothingToItsGroup) {
   const std::string source = cluster_->get_temporary_directory() / "source";
   write_path(source, "secret");
-  if (::geteuid() != 0 || set_acl(source, "u::rw,u:1000:rw,g::-,o::-") != 0) GTEST_SKIP() << "needs root, and ACLs in /tmp";
-  ASSERT_EQ((ChildProcess{{"/bin/cp", "-a", source, first_->get_path("copy")}}.wait_for_exit(100s).exit_code), 0);
+  if (::geteuid() != 0 || set_acl(source, "u::rw,u:1000:rw,g::-,o::-") != 0)
+    GTEST_SKIP() << "needs root, and ACLs in /tmp";
+  ASSERT_EQ((ChildProcess{{"/bin/cp", "-a", source, first_->get_path("copy")}}.wait_for_exit(100s).exit_code),
+            0);
   for (const TestMount* mount : {&*first_, &*second_}) {
     EXPECT_EQ(open_as_user(*mount, "copy", 1000), 0);
     EXPECT_EQ(open_as_user(*mount, "copy", 1001, {0}), EACCES);
   }
   std::array<char, 64> names{};
-  EXPECT_EQ(::listxattr(second_->get_path("copy").c_str(), names.data(), names.size()), std::strlen(access_name) + 1);
+  EXPECT_EQ(::listxattr(second_->get_path("copy").c_str(), names.data(), names.size()),
+            std::strlen(access_name) + 1);
   EXPECT_STREQ(names.data(), access_name);
 }
 
@@ -51,9 +59,11 @@ TEST_F(Mount, AnAclThatAnotherMountChangesGovernsTheNextCall) {
   write_path(first_->get_path("directory/file"), "text");
   for (const char* name : {"directory", "directory/file"}) {
     // Both ACLs give the same mode.
-    for (const char* acl : {"u::rwx,g:7:rx,g::-,o::-", "u::rwx,g:8:rx,g::-,o::-", "u::rwx,g:7:rx,g::-,o::-"}) {
+    for (const char* acl :
+         {"u::rwx,g:7:rx,g::-,o::-", "u::rwx,g:8:rx,g::-,o::-", "u::rwx,g:7:rx,g::-,o::-"}) {
       ASSERT_EQ(set_acl(first_->get_path(name), acl), 0);
-      EXPECT_EQ(open_as_user(*second_, "directory/file", 1000, {7}), std::string_view{acl}.contains('7') ? 0 : EACCES);
+      EXPECT_EQ(open_as_user(*second_, "directory/file", 1000, {7}),
+                std::string_view{acl}.contains('7') ? 0 : EACCES);
     }
   }
 }

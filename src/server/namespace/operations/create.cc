@@ -21,7 +21,7 @@ MapState make_map_state(FileCreation creation, ClientId client) {
 }
 
 Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mode, std::uint16_t umask,
-                      const std::string& link_target, WriterId writer = {},
+                      std::uint64_t source_tag, const std::string& link_target, WriterId writer = {},
                       FileCreation creation = FileCreation::plain) {
   const auto slot =
       creation == FileCreation::nameless ? look_up_directory(planner) : planner.look_up_new_name();
@@ -30,8 +30,8 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
   Planner& plan = planner.get_planner();
   const InodeId inode =
       make_inode_id(plan.get_shard(), plan.get_shard(), plan.get_inputs().get_allocated_number());
-  InodeRow row = make_inode(type, slot->target->inode, planner.make_ownership(*slot, type, mode, umask),
-                            plan.get_time_ns());
+  InodeRow row = make_inode(type, slot->target->inode,
+                            planner.make_ownership(*slot, type, mode, umask, source_tag), plan.get_time_ns());
   row.link_target = link_target;
   if (type == FileType::symlink) row.size.size = link_target.size();
   row.content.writer = writer;
@@ -54,13 +54,14 @@ Status plan_operation(MutationPlanner& planner, const CreateOperation& operation
   const bool has_store = planner.get_planner().get_workspace().get_namespace().has_store;
   if (has_store ? operation.writer != WriterId{} : operation.file_creation != FileCreation::plain)
     return Status::not_supported;
-  return plan_new_inode(planner, operation.type, operation.mode, operation.umask,
+  return plan_new_inode(planner, operation.type, operation.mode, operation.umask, operation.source_tag,
                         is_device(operation.type) ? std::to_string(operation.device_number) : std::string{},
                         operation.writer, operation.file_creation);
 }
 
 Status plan_operation(MutationPlanner& planner, const SymlinkOperation& operation) {
-  return plan_new_inode(planner, FileType::symlink, 0777, /*umask=*/0, operation.link_target);
+  return plan_new_inode(planner, FileType::symlink, 0777, /*umask=*/0, operation.source_tag,
+                        operation.link_target);
 }
 
 }  // namespace fieldlock

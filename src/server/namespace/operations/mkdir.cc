@@ -85,8 +85,8 @@ Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation)
     plan.lock(LockKey::for_part(directory, shard), LockMode::exclusive);
     plan.add_step(shard, std::move(part));
   }
-  const OwnershipGroup ownership =
-      planner.make_ownership(*slot, FileType::directory, operation.mode, operation.umask);
+  const OwnershipGroup ownership = planner.make_ownership(*slot, FileType::directory, operation.mode,
+                                                          operation.umask, operation.source_tag);
   plan.add_step(home, CreateDirectoryStep{directory, *slot->target, ownership, std::move(layout)});
   planner.put_entry(*slot, {directory, FileType::directory});
   planner.get_result() = {.inode = directory, .type = FileType::directory};

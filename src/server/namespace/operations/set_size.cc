@@ -40,11 +40,7 @@ class SizeStepPlanner {
   }
 
   bool operator()(const Acquire& step) {
-    // Only an import has no writer. Its call can be late, and must not cut off what was written since.
-    if (step.writer == WriterId{} && (inode_.row.size.size != 0 || inode_.row.may_have_contents())) {
-      lock_size();
-      return false;
-    }
+    if (step.writer == WriterId{}) return false;
     lock_size_without_writer(planner_, inode_);
     if (step.should_truncate) truncate_file();
     if (content_.is_abandoned) return true;

@@ -1,0 +1,31 @@
+# An import's progress is in its inodes
+
+## Problem
+
+`import --resume` inferred what an earlier run had done: from marker files beside the copy, from modes, from the order of ctimes, and from a tag in a spare mtime field.
+Users can change all of these. Twenty-two reproductions came from that inference, and each fix added another heuristic. Two bugs were still open. A late `set_times`, `chown` or
+`chmod` of a suspended import reset what a user had changed after the resume. A user who could rename the copy could make root's resume put private contents into that user's file.
+
+## Decision
+
+A create takes a source tag. The servers store it with the caller's uid and a pending flag, and no other call sets those. `FinishImport` sets the owner, the mode, the ACLs, the
+times, the size and the xattrs in one record, only if the flag is still set. The marker files and the checks of ctimes and modes are deleted. A file takes two calls instead of three to five, and one more for each xattr.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where is the record? | A last field of `InodeRow`; an xattr; the ownership group's extension | The extension. The field would also need a new form of `CreateDirectoryStep`, which is stored, and a way to read it. An owner can set xattrs |
+| Who may forge it? | Anybody can create a file with any tag | So the servers add the uid, and a resume trusts only its own |
+| What identifies a source? | A hash of its path, as before; its inode number, size and mtime | The second. It is equal for all links, and holds after a move of the source and in a resume of a subtree, which had needed two half-hashes and a special case. The device number is left out, because a remount changes it |
+| Does the record stay? | Never; always; where needed | Where a resume needs it: for a file with contents, which may be added later, with several names, or with omissions |
+
+## What was given up
+
+Root could resume a user's import and set the owners that the user could not. That is gone: the user may have written those files, or kept them open, and root would give
+them another owner and their set-id bits. The first version finished such an entry and forgot the omission. Three reproductions require that a resume then does not exit with 0, so the record has a
+flag for it, and each resume reports it.
+
+A source whose inode numbers change between runs, as on some FUSE file systems, cannot be resumed. Its entries are reported and kept.
+
+## Files of release 0.1.0
+
+That release imported sizes and no contents. Their rows equal those of a sparse file, so no fix can exist. The changelog has the step to import them anew, and the reproduction is deleted.
