@@ -39,7 +39,7 @@ OrError<> check_object(StoreBackend& server, StoreBackend& client, const std::st
 
 OrError<> check_store(const StoreConfig& config) {
   const auto backend = open_store_backend(config);
-  const std::string name = fmt::format("probe.{:016x}", read_random_seed());
+  const std::string name = fmt::format("objects/probe.{:016x}", read_random_seed());
   const OrError<> checked = check_object(*backend, *open_store_backend({config.location}), name);
   const auto deleted = backend->run_request(DeleteRequest{name});
   if (checked && !deleted) return std::unexpected(deleted.error().message);
@@ -49,7 +49,7 @@ OrError<> check_store(const StoreConfig& config) {
 /// Checks that each endpoint has the object that another one has written.
 OrError<> check_endpoints(const StoreConfig& config) {
   const auto backend = open_store_backend(config);
-  const std::string name = fmt::format("probe.{:016x}", read_random_seed());
+  const std::string name = fmt::format("objects/probe.{:016x}", read_random_seed());
   if (const auto written = backend->run_request(PutRequest{name, {share_bytes(std::string{probe_bytes})}});
       !written)
     return std::unexpected(written.error().message);

@@ -225,7 +225,7 @@ TEST_P(DirectoryBackend, ObjectsOfRootGetTheOwnerAndModeOfTheDirectory) {
   ASSERT_EQ(chown(directory.c_str(), 1234, 5678), 0);
   ASSERT_EQ(chmod(directory.c_str(), 0770), 0);
   const mode_t previous_mask = umask(0077);
-  run_request(make_put("a/b", "x"));
+  run_request(make_put("objects/a/b", "x"));
   EXPECT_EQ(umask(previous_mask), 0077);
   for (const auto& [name, mode] : {std::pair{"a", 0770}, std::pair{"a/b", 0660}}) {
     struct stat status{};
@@ -233,6 +233,13 @@ TEST_P(DirectoryBackend, ObjectsOfRootGetTheOwnerAndModeOfTheDirectory) {
     EXPECT_EQ(std::tuple(status.st_uid, status.st_gid, status.st_mode & ALLPERMS),
               std::tuple(1234, 5678, mode));
   }
+  // That owner can neither enter the store's own directory nor read this file.
+  run_request(make_put("17/base", "old"));
+  EXPECT_EQ(run_request(GetRequest{"17/base"}).bytes, "old");
+  EXPECT_THAT(list_names("objects/", "17/base"), ElementsAre("objects/a/b"));
+  EXPECT_THAT(list_names("objects/", "objects/a/b"), IsEmpty());
+  EXPECT_THAT(list_names("objects/", "p"), IsEmpty());
+  EXPECT_THAT(list_names(""), ElementsAre("17/base", "objects/a/b"));
 }
 
 TEST_P(DirectoryBackend, ListsALargeDirectoryInPages) {

@@ -15,6 +15,7 @@
 #include "common/net/descriptor.h"
 #include "common/net/or_error.h"
 #include "common/net/random_seed.h"
+#include "contents/store/backends/directory_backend.h"
 
 namespace fieldlock {
 namespace {
@@ -22,6 +23,25 @@ namespace {
 /// Each page reads and sorts whole directories, so pages are large.
 constexpr std::size_t max_page_object_count = 16384;
 constexpr std::size_t max_remembered_directory_count = 1U << 18U;
+
+constexpr std::string_view object_prefix = "objects/";
+
+/// Makes `request` relative to the subdirectory `objects`, if it selects only names below that.
+bool remove_object_prefix(StoreRequest& request) {
+  const auto remove_prefix = [](std::string& name) {
+    const bool has_prefix = name.starts_with(object_prefix);
+    if (has_prefix) name.erase(0, object_prefix.size());
+    return has_prefix;
+  };
+  const auto convert_list = [&](ListRequest& list) {
+    if (!remove_prefix(list.prefix)) return false;
+    // Every name is below "~".
+    if (!remove_prefix(list.start_after)) list.start_after = list.start_after < object_prefix ? "" : "~";
+    return true;
+  };
+  return std::visit(Overloaded{convert_list, [&](auto& other) { return remove_prefix(other.name); }},
+                    request);
+}
 
 std::unexpected<StoreError> make_errno_error(int error_number = errno) {
   StoreErrorKind kind = StoreErrorKind::unavailable;
@@ -182,28 +202,39 @@ StoreResult<StoreReply> list_objects(int root, const ListRequest& request) {
 struct ObjectDirectory::Root {
   int descriptor = -1;
   mode_t mode = 0;
+  std::string_view prefix;  ///< Of the names below it.
 };
 
 StoreResult<StoreReply> ObjectDirectory::run_request(const StoreRequest& request) {
-  // Opening it for each request follows a file system that is mounted again.
-  const Descriptor directory{open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
+  // Opening them for each request follows a file system that is mounted again.
+  Descriptor directory{open(get_object_directory(path_).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
+  // Older files beside that directory can have another owner, and their parent may be closed to its owner.
+  StoreRequest relative_request = request;
+  const bool is_below_objects = remove_object_prefix(relative_request);
+  if (directory.is_open() && !is_below_objects)
+    directory = Descriptor{open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
   struct stat status{};
   if (!directory.is_open() || fstat(directory.get(), &status) != 0) {
     const StoreErrorKind kind = errno == EACCES ? StoreErrorKind::denied : StoreErrorKind::unavailable;
-    return std::unexpected(StoreError{kind, "cannot open the directory: " + describe_errno()});
+    return std::unexpected(StoreError{kind, "cannot open its subdirectory objects: " + describe_errno()});
   }
-  const FileSystemIdentity identity{status.st_uid, status.st_gid};
-  const Root root{directory.get(), status.st_mode & ALLPERMS};
-  return std::visit(
+  const FileSystemIdentity identity{is_below_objects ? status.st_uid : 0,
+                                    is_below_objects ? status.st_gid : getegid()};
+  const Root root{directory.get(), status.st_mode & ALLPERMS, is_below_objects ? object_prefix : ""};
+  StoreResult<StoreReply> reply = std::visit(
       Overloaded{[&](const PutRequest& put) { return put_object(root, put); },
                  [&](const GetRequest& get) { return get_object(root.descriptor, get); },
                  [&](const DeleteRequest& deletion) { return delete_object(root.descriptor, deletion); },
                  [&](const ListRequest& list) { return list_objects(root.descriptor, list); }},
-      request);
+      relative_request);
+  if (!reply) return reply;
+  for (ListedObject& object : reply->page.objects) object.name.insert(0, root.prefix);
+  return reply;
 }
 
 StoreResult<> ObjectDirectory::create_directories(const Root& root, const std::string& name) {
-  if (const std::scoped_lock lock{mutex_}; name == "." || durable_directories_.contains(name)) return {};
+  const std::string full_name = std::string{root.prefix} + name;
+  if (const std::scoped_lock lock{mutex_}; name == "." || durable_directories_.contains(full_name)) return {};
   const std::string parent_name = get_parent_name(name);
   if (auto created = create_directories(root, parent_name); !created) return created;
   if (mkdirat(root.descriptor, name.c_str(), root.mode) != 0 && errno != EEXIST) return make_errno_error();
@@ -211,7 +242,7 @@ StoreResult<> ObjectDirectory::create_directories(const Root& root, const std::s
   if (auto synced = sync_directory(root.descriptor, parent_name); !synced) return synced;
   const std::scoped_lock lock{mutex_};
   if (durable_directories_.size() >= max_remembered_directory_count) durable_directories_.clear();
-  durable_directories_.insert(name);
+  durable_directories_.insert(full_name);
   return {};
 }
 

@@ -11,8 +11,9 @@
 namespace fieldlock {
 
 /// Objects as the files below one directory. Its methods block, and are thread-safe. New files and
-/// directories get the permissions of that directory, and for root also its owner and group, so that servers
-/// and mounts can run as different users. The calling thread's umask must be zero.
+/// directories below its subdirectory `objects` get the permissions of that subdirectory, and for root also
+/// its owner and group, so that servers and mounts can run as different users. The calling thread's umask
+/// must be zero.
 class ObjectDirectory {
  public:
   explicit ObjectDirectory(std::filesystem::path path) : path_(std::move(path)) {}

@@ -76,8 +76,7 @@ StoreError StoreBackend::make_timeout_error() const {
 }
 
 std::shared_ptr<StoreBackend> open_store_backend(const StoreConfig& config) {
-  if (config.location.is_directory())
-    return open_directory_backend(get_object_directory(config.location.directory));
+  if (config.location.is_directory()) return open_directory_backend(config.location.directory);
   return open_s3_backend(config);
 }
 
