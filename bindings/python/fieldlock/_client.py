@@ -417,7 +417,8 @@ class Client:
         return _native.CallOptions(self._uid, self._gid, self._supplementary_gids, timeout_ms)
 
     def _call(self, request: "_native.Request[_Reply]", path: Location, new_path: Location | None = None) -> _Reply:
-        return _get_reply(self._session.execute(request, self._options), path, new_path)
+        reply = self._session.execute(request, self._options)
+        return _get_reply(reply, path, new_path)
 
     def _call_many(
         self, paths: Iterable[Location], make_request: Callable[[Location], "_native.Request[_Reply]"]
