@@ -10,6 +10,7 @@
 #include "common/base/future.h"
 #include "contents/file/byte_cache.h"
 #include "contents/file/file_types.h"
+#include "contents/file/unit_pool.h"
 #include "contents/store/object_store.h"
 
 namespace fieldlock::contents {
@@ -84,6 +85,7 @@ class FileContext : public FileEnvironment {
   // NOLINTBEGIN(misc-non-private-member-variables-in-classes)
   FileOptions options;
   CacheBudget cache_budget;
+  UnitPool unit_pool{scheduler, options.max_file_buffered_bytes};
   std::size_t buffered_bytes = 0;
   WaitQueue buffer_waiters;  ///< Notified when `buffered_bytes` falls.
   std::size_t upload_count = 0;

@@ -103,7 +103,7 @@ void Publisher::merge_append(Layer& layer, std::vector<FileRange> extents, FileR
     const std::uint64_t cached_bytes = view_.append_available(prefix, slices);
     if (cached_bytes == prefix.length) {
       context_.record("file.append_merged");
-      layer.writes.write(prefix.offset, join_slices(slices));
+      layer.writes.write(prefix.offset, join_slices(slices), context_.unit_pool);
       return;
     }
     std::erase_if(extents, [&](FileRange extent) { return extent.offset <= prefix.offset + cached_bytes; });
@@ -122,7 +122,7 @@ Task<> Publisher::merge_range(Layer& layer, FileRange range) {
     bytes.replace(part.offset - range.offset, part.length, run.value.get_bytes(part));
   });
   context_.record("file.chunk_compacted");
-  layer.writes.write(range.offset, bytes);
+  layer.writes.write(range.offset, bytes, context_.unit_pool);
 }
 
 void Publisher::start_uploads(Layer& layer) {

@@ -15,6 +15,8 @@ LockedLoop::Entry::Entry(LockedLoop& loop, std::unique_lock<std::mutex> lock)
 }
 
 LockedLoop::Entry::~Entry() {
+  // The mutex is not fair, so a busy writer could keep the loop's thread from ever running these.
+  for (Action& action : loop_.take_actions()) std::exchange(action, nullptr)();
   loop_.scheduler_.run_ready();
   loop_.owner_ = std::thread::id{};
   const TimePoint deadline = loop_.scheduler_.get_next_deadline();
@@ -57,6 +59,11 @@ void LockedLoop::queue_action(std::vector<Action>& queue, Action action) {
   wake_condition_.notify_one();
 }
 
+std::vector<Action> LockedLoop::take_actions() {
+  const std::scoped_lock lock{queue_mutex_};
+  return std::exchange(actions_, {});
+}
+
 void LockedLoop::stop() {
   if (!thread_.joinable()) return;
   check(thread_.get_id() != std::this_thread::get_id(), "a LockedLoop is stopped by another thread");
@@ -82,12 +89,10 @@ void LockedLoop::run_thread() {
       wake_condition_.wait_for(lock, std::min<Duration>(wake_time_ - now, 1h));
     }
     if (actions_.empty() && now < wake_time_) continue;
-    std::vector<Action> actions = std::exchange(actions_, {});
     wake_time_ = TimePoint::max();
     lock.unlock();
     {
       const Entry entry{*this};
-      for (Action& action : actions) std::exchange(action, nullptr)();
     }
     lock.lock();
   }

@@ -43,7 +43,7 @@ class LockedLoop {
   /// Runs `action` within an Entry: at once if the loop is free. It never waits for another thread's Entry.
   /// Actions of different calls may run in any order.
   void post(Action action);
-  /// Like `post`, but always on the loop's thread.
+  /// Like `post`, but never within this call.
   void post_later(Action action);
   /// Runs `action` on the loop's thread, without an Entry, in the order of these calls.
   void post_outside(Action action);
@@ -52,6 +52,7 @@ class LockedLoop {
 
  private:
   void run_thread();
+  [[nodiscard]] std::vector<Action> take_actions();
   void queue_action(std::vector<Action>& queue, Action action);
 
   std::mutex mutex_;

@@ -53,7 +53,7 @@ void Publisher::write(std::uint64_t offset, std::string_view bytes, const WriteF
       timer_ = {context_.scheduler, context_.options.small_publication_delay, [this] { handle_timer(); }};
     }
     Layer& layer = *open_layer_;
-    layer.writes.write(offset, part);
+    layer.writes.write(offset, part, context_.unit_pool);
     layer.mtime_ns = context_.scheduler.get_wall_time_ns();
     layer.fences.insert(fences.begin(), fences.end());
     layer.extent_counts.try_emplace(get_chunk_index(offset));
@@ -213,6 +213,10 @@ void Publisher::apply_first_layer(std::uint64_t version) {
   // The next append may merge with these bytes.
   if (layer.writes.get_byte_count() < max_merged_append_bytes) {
     for (WriteBuffer::EncodedUnit& unit : layer.units) view_.cache_unit(unit.range, std::move(unit.buffer));
+  } else if (layer.target.next_block_index == layer.publication.blocks.size()) {
+    // No PUT has timed out, so none can still be reading the buffers.
+    layer.units.clear();
+    context_.unit_pool.return_buffers(layer.writes.take_buffers());
   }
   for (const Future<FileResult<>>& flush : layer.flushes) flush.set({});
   const std::int64_t mtime_ns = layer.mtime_ns;

@@ -8,16 +8,16 @@
 
 namespace fieldlock::contents {
 
-void WriteBuffer::write(std::uint64_t offset, std::string_view bytes) {
+void WriteBuffer::write(std::uint64_t offset, std::string_view bytes, UnitPool& pool) {
   while (!bytes.empty()) {
     const std::string_view part = bytes.substr(0, unit_bytes - (offset % unit_bytes));
-    write_within_unit(offset, part);
+    write_within_unit(offset, part, pool);
     offset += part.size();
     bytes.remove_prefix(part.size());
   }
 }
 
-void WriteBuffer::write_within_unit(std::uint64_t offset, std::string_view bytes) {
+void WriteBuffer::write_within_unit(std::uint64_t offset, std::string_view bytes, UnitPool& pool) {
   const FileRange range{offset, bytes.size()};
   byte_count_ += range.length;
   runs_.visit_entries(range,
@@ -26,8 +26,7 @@ void WriteBuffer::write_within_unit(std::uint64_t offset, std::string_view bytes
   const auto* entry = runs_.find_entry(offset);
   if (entry == nullptr && offset % unit_bytes != 0) entry = runs_.find_entry(offset - 1);
   if (entry == nullptr) {
-    auto buffer = std::make_shared<std::string>();
-    buffer->reserve(bytes.size() + checksum_bytes);
+    UnitPool::Buffer buffer = pool.take_buffer(bytes.size() + checksum_bytes);
     buffer->append(bytes);
     runs_.assign(range, {std::move(buffer), offset});
     return;
@@ -35,11 +34,7 @@ void WriteBuffer::write_within_unit(std::uint64_t offset, std::string_view bytes
   std::string& buffer = *entry->value.buffer;
   const std::size_t position = offset - entry->value.buffer_offset;
   if (const std::size_t size = position + bytes.size() + checksum_bytes; size > buffer.capacity()) {
-    // std::string::reserve would double the capacity even beyond a unit.
-    std::string larger_buffer;
-    larger_buffer.reserve(std::min(2 * size, unit_bytes + checksum_bytes));
-    larger_buffer.append(buffer);
-    buffer = std::move(larger_buffer);
+    buffer = std::move(pool.take_buffer(2 * size)->append(buffer));
   }
   buffer.replace(position, bytes.size(), bytes);
   if (range.get_end() > entry->range.get_end())
@@ -73,6 +68,13 @@ std::vector<FileRange> WriteBuffer::list_pieces() const {
   std::vector<FileRange> pieces;
   runs_.visit_entries(whole_file_range, [&](const auto& run) { append_range(pieces, run.range); });
   return pieces;
+}
+
+std::vector<UnitPool::Buffer> WriteBuffer::take_buffers() {
+  std::vector<UnitPool::Buffer> buffers;
+  runs_.visit_entries(whole_file_range, [&](const auto& run) { buffers.push_back(run.value.buffer); });
+  *this = {};
+  return buffers;
 }
 
 std::size_t WriteBuffer::get_memory_bytes() const {

@@ -7,6 +7,7 @@
 
 #include "common/base/bytes.h"
 #include "contents/file/range_map.h"
+#include "contents/file/unit_pool.h"
 
 namespace fieldlock::contents {
 
@@ -29,9 +30,11 @@ class WriteBuffer {
     SharedBytes buffer;
   };
 
-  void write(std::uint64_t offset, std::string_view bytes);
+  void write(std::uint64_t offset, std::string_view bytes, UnitPool& pool);
   /// Returns the units in order. No write may follow; the runs stay readable.
   [[nodiscard]] std::vector<EncodedUnit> encode_units(InodeId inode);
+  /// Leaves it empty.
+  [[nodiscard]] std::vector<UnitPool::Buffer> take_buffers();
 
   [[nodiscard]] const RangeMap<Run>& get_runs() const { return runs_; }
   /// Returns the maximal contiguous ranges, in order.
@@ -41,7 +44,7 @@ class WriteBuffer {
   [[nodiscard]] std::size_t get_memory_bytes() const;
 
  private:
-  void write_within_unit(std::uint64_t offset, std::string_view bytes);
+  void write_within_unit(std::uint64_t offset, std::string_view bytes, UnitPool& pool);
 
   RangeMap<Run> runs_;  ///< No two share a buffer.
   std::uint64_t byte_count_ = 0;
