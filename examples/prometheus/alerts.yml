@@ -12,6 +12,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is not ready. Its /readyz says why."}
+      - alert: FieldlockServerDegraded
+        expr: fieldlock_degraded{cause=~"slow_.*"} > 0 or increase(fieldlock_degradations_total[15m]) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is slower than its peers. Check its CPU, disk and network."}
       - alert: FieldlockLinkFailed
         expr: fieldlock_failed_links > 0
         for: 1m

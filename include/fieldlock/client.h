@@ -75,6 +75,9 @@ struct ServerReport {
   bool is_disk_full = false;            ///< Its writes wait for disk space, or are about to.
   bool is_out_of_space = false;  ///< It refuses growth with ENOSPC, because too few servers have disk space.
   bool is_rebuilding = false;    ///< It has discarded damaged data, and has not yet copied all its shards.
+  /// Why it hands its shards and sessions to other servers: slow_round_trips, slow_reads, slow_syncs, demoted
+  /// or stopping. Empty if it does not.
+  std::string degradation;
 
   [[nodiscard]] bool is_member() const {
     return state != ServerState::drained && state != ServerState::removed;
@@ -188,6 +191,10 @@ class Cluster {
   /// Lets recovery elections proceed without `servers`, which must be down. Fails with `retry` if a shard has
   /// no quorum without them; the declaration then holds only if it can help another shard.
   [[nodiscard]] Result<void> declare_lost(const std::vector<std::uint32_t>& servers) const;
+
+  /// Makes `server` hand over its shards and sessions, until it restarts or `is_demoted` is false. Fails with
+  /// `busy` if failure_tolerance other servers are demoted.
+  [[nodiscard]] Result<void> set_demoted(std::uint32_t server, bool is_demoted) const;
 
   // The monitoring calls need an admin certificate, and no quorum. docs/guide/monitoring.md describes them.
 

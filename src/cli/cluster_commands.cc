@@ -26,6 +26,11 @@ struct StatusArguments {
   bool includes_counters = false;
 };
 
+struct DemoteArguments {
+  std::vector<std::uint32_t> servers;
+  bool is_undone = false;
+};
+
 using ServerIds = std::vector<std::uint32_t>;
 
 void add_settings_options(const Command& command, ClusterSettings& settings) {
@@ -84,6 +89,18 @@ int run_declare_lost(const ServerIds& servers, const Invocation& invocation) {
   return EXIT_SUCCESS;
 }
 
+int run_demote(const DemoteArguments& arguments, const Invocation& invocation) {
+  const Cluster cluster = invocation.open_cluster();
+  for (const std::uint32_t server : arguments.servers) {
+    get_value_or_throw(cluster.set_demoted(server, !arguments.is_undone));
+    fmt::print("Server {} {}.\n", server,
+               arguments.is_undone
+                   ? "is not demoted"
+                   : "hands over its shards and sessions, until it restarts or you use --undo");
+  }
+  return EXIT_SUCCESS;
+}
+
 void add_directory_commands(CommandLine& command_line, CLI::App& parent) {
   command_line.add_command<StartOptions>(
       parent,
@@ -134,6 +151,16 @@ void add_administration_commands(CommandLine& command_line, CLI::App& parent) {
         add_cluster_selection(command, invocation);
         command.add_json_flag(invocation);
         command.add_flag("--counters", arguments.includes_counters, "Add each server's event counters");
+      });
+  command_line.add_command<DemoteArguments>(
+      parent,
+      {"demote", section,
+       "Move the shards and sessions of a server to the others; it keeps its data and votes",
+       "cluster demote --config demo/client.toml 2"},
+      run_demote, [&](const Command& command, DemoteArguments& arguments) {
+        add_server_ids_argument(command, arguments.servers, "Servers that are running");
+        add_cluster_selection(command, invocation);
+        command.add_flag("--undo", arguments.is_undone, "End the demotion");
       });
   command_line.add_command<ServerIds>(
       parent,

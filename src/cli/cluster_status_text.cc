@@ -21,6 +21,7 @@ void write_server(JsonWriter& writer, const ServerReport& server, bool includes_
   writer.write("is_disk_full", server.is_disk_full);
   writer.write("is_out_of_space", server.is_out_of_space);
   writer.write("is_rebuilding", server.is_rebuilding);
+  if (!server.degradation.empty()) writer.write("degradation", server.degradation);
   if (!server.build_version.empty()) writer.write("build_version", server.build_version);
   writer.write("led_shard_count", server.led_shard_count);
   writer.write("preferred_shard_count", server.preferred_shard_count);
@@ -71,6 +72,17 @@ std::string format_lagging_servers(const ClusterStatus& status) {
   return fmt::format(
       "These servers do not take part in all commits (if that lasts, check their disks and links): {}\n",
       fmt::join(ids, " "));
+}
+
+std::string format_degraded_servers(const ClusterStatus& status) {
+  std::string text;
+  for (const ServerReport& server : status.servers) {
+    if (server.degradation.empty()) continue;
+    text +=
+        fmt::format("Server {} is degraded ({}). It votes, and other servers take its shards and sessions.\n",
+                    server.id, server.degradation);
+  }
+  return text;
 }
 
 /// Recommends `declare-lost` only if it can succeed, and no awaited server is known to run.
@@ -134,7 +146,7 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
     for (const auto& [name, value] : server.counters) text += fmt::format("{:8}{} {}\n", "", name, value);
   }
   const std::string warnings =
-      format_lagging_servers(status) + format_storage_warnings(status) +
+      format_lagging_servers(status) + format_degraded_servers(status) + format_storage_warnings(status) +
       format_flagged_servers(status, &ServerReport::is_stalled,
                              "These servers are stalled (they accept connections, but do not answer)") +
       format_flagged_servers(status, &ServerReport::is_at_connection_limit,

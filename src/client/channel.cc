@@ -184,7 +184,9 @@ void Channel::dispatch(ServerMessage& message) {
           },
           [&](OverloadNotice& notice) { observer_.handle_overload(notice.flow); },
           [&](Redirect& redirect) {
-            if (redirect.server != server_ && observer_.is_movable()) selector_.start_move(redirect.server);
+            if (redirect.server != server_ &&
+                (redirect.degradation != Degradation::none || observer_.is_movable()))
+              selector_.start_move(redirect);
           },
           [](ConnectionLimitNotice& /*notice*/) {},
           [&](Rejection& rejection) { fail_over(rejection.reason); },

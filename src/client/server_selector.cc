@@ -31,9 +31,12 @@ void ServerSelector::start() {
   run_with_permit(&ServerSelector::start_first_attempt);
 }
 
-void ServerSelector::start_move(ServerId server) {
-  if (is_running_ || context_.get_time() < next_move_time_ || std::to_underlying(server) >= server_count_)
-    return;
+void ServerSelector::start_move(const Redirect& redirect) {
+  const ServerId server = redirect.server;
+  const bool is_allowed =
+      is_pinned_ ? redirect.degradation == Degradation::stopping
+                 : redirect.degradation != Degradation::none || context_.get_time() >= next_move_time_;
+  if (is_running_ || !is_allowed || std::to_underlying(server) >= server_count_) return;
   next_move_time_ = context_.get_time() + min_move_interval;
   is_running_ = is_moving_ = true;
   candidates_ = {server};

@@ -24,16 +24,16 @@ class ServerSelector {
         server_count_(server_count),
         first_server_(first_server),
         limiter_(limiter),
-        next_move_time_(is_pinned ? TimePoint::max() : TimePoint::min()) {}
+        is_pinned_(is_pinned) {}
 
   [[nodiscard]] bool is_running() const { return is_running_; }
   void raise_server_count(std::uint32_t server_count) {
     server_count_ = std::max(server_count_, server_count);
   }
   void start();
-  /// Tries only `server`, while the session keeps its current one. It does nothing if the session is pinned
-  /// or has moved recently. The selector stops if the attempt fails.
-  void start_move(ServerId server);
+  /// Tries only `redirect.server`, while the session keeps its current one. It does nothing if the session
+  /// is pinned or has moved recently, except as Redirect says. The selector stops if the attempt fails.
+  void start_move(const Redirect& redirect);
   /// Keeps the session at its new server for a time in proportion to the `cache_weight` that its move drops.
   void defer_next_move(std::size_t cache_weight);
   /// Closes all attempts.
@@ -71,7 +71,8 @@ class ServerSelector {
   std::uint32_t server_count_;
   std::optional<ServerId> first_server_;
   SelectionLimiter* limiter_;
-  TimePoint next_move_time_;
+  bool is_pinned_;
+  TimePoint next_move_time_ = TimePoint::min();
   std::optional<ServerId> failed_server_;
   bool is_running_ = false;
   bool is_moving_ = false;

@@ -116,10 +116,9 @@ Configuration draw_configuration(Random& random) {
   transactions.source_recall_timeout =
       std::min(transactions.source_recall_timeout, transactions.batch_recall_timeout);
   shrink(random, transactions.contention_duration, {5ms, 10s});
-  if (random.draw_percent(60)) {
-    node.replication.balance = {.min_overload_duration = 200ms, .min_load_bytes = 1, .pin_duration = 2s};
-  }
-  node.replication.balance.is_enabled = true;
+  if (random.draw_percent(60))
+    node.replication.health = {
+        .slow_round_trip = 10ms, .period = 200ms, .min_probation = 500ms, .max_probation = 4s};
   if (random.draw_percent(70)) {
     transactions.min_last_agent_transaction_count = random.pick({0U, 0U, 0U, 1U});
     transactions.min_last_agent_loop_delay = 0us;

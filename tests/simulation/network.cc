@@ -4,6 +4,7 @@ namespace fieldlock::simulation {
 namespace {
 
 constexpr Duration retransmission_interval = 40ms;
+constexpr Duration retransmission_timeout = 200ms;
 
 }  // namespace
 
@@ -40,6 +41,13 @@ bool Network::is_partitioned(ServerId from, ServerId to, bool is_from_second_pro
   return is_linked.at(to) != (from == second_process_.server ? is_from_second_process : is_linked.at(from));
 }
 
+Duration Network::draw_slow_link_delay(ServerId from, ServerId to) {
+  const auto link = slow_links_.find(std::minmax<Host>({std::to_underlying(from), std::to_underlying(to)}));
+  if (link == slow_links_.end()) return {};
+  return link->second.extra_latency +
+         (random_.draw_percent(link->second.packet_loss_percent) ? retransmission_timeout : 0s);
+}
+
 void Network::send_between_servers(ServerId from, ServerId to, std::string_view frame,
                                    bool is_from_second_process) {
   world_.add_to_digest(frame);
@@ -54,7 +62,8 @@ void Network::send_between_servers(ServerId from, ServerId to, std::string_view 
   };
   const auto draw_reorder_delay = [&] { return random_.draw_duration(0s, conditions_.max_reorder_delay); };
   Duration& last_arrival = last_arrivals_[{from, to}];
-  last_arrival = std::max(last_arrival, world_.get_time() + draw_latency() + conditions_.extra_latency);
+  last_arrival = std::max(last_arrival, world_.get_time() + draw_latency() + conditions_.extra_latency +
+                                            draw_slow_link_delay(from, to));
   Duration delay = last_arrival - world_.get_time();
   if (random_.draw_percent(conditions_.duplicate_percent)) {
     world_.get_counters().record("fault.frame_duplicated");
@@ -154,6 +163,7 @@ void Network::unblock(Host from, Host to) {
 
 void Network::heal() {
   blocked_links_.clear();
+  slow_links_.clear();
   conditions_ = {};
 }
 

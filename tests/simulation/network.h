@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <memory>
@@ -35,6 +36,13 @@ struct LinkConditions {
   std::uint32_t reorder_percent = 0;
   Duration max_reorder_delay = 5ms;
   Duration extra_latency{};
+};
+
+/// A fault of one TCP connection between servers, in each direction.
+struct SlowLink {
+  Duration extra_latency{};
+  /// A lost packet delays its frame, and those behind it, by a retransmission timeout.
+  std::uint32_t packet_loss_percent = 0;
 };
 
 /// Unreliable frames between servers, and ordered connections between clients and servers.
@@ -75,6 +83,9 @@ class Network {
   void block(Host from, Host to) { blocked_links_.insert({from, to}); }
   void unblock(Host from, Host to);
   void set_conditions(const LinkConditions& conditions) { conditions_ = conditions; }
+  void set_slow_link(Host first, Host second, const SlowLink& link) {
+    slow_links_[std::minmax(first, second)] = link;
+  }
   void heal();
 
  private:
@@ -105,6 +116,7 @@ class Network {
 
   ServerEndpoint& select_process(ServerId from, ServerId to);
   [[nodiscard]] bool is_partitioned(ServerId from, ServerId to, bool is_from_second_process) const;
+  Duration draw_slow_link_delay(ServerId from, ServerId to);
   Duration draw_latency() { return random_.draw_duration(max_latency_ / 4, max_latency_); }
   void enqueue(ConnectionId id, bool is_to_server, std::optional<std::string> frame);
   void drain(ConnectionId id, bool is_to_server);
@@ -118,6 +130,7 @@ class Network {
   SecondProcess second_process_;
   std::size_t client_count_ = 0;
   std::multiset<std::pair<Host, Host>> blocked_links_;
+  std::map<std::pair<Host, Host>, SlowLink> slow_links_;  ///< The lower host is first.
   std::map<std::pair<ServerId, ServerId>, Duration> last_arrivals_;
   std::deque<Connection> connections_;  ///< Index + 1 is the ConnectionId.
 };

@@ -102,6 +102,10 @@ void ServerProcess::stall_store(Duration duration) {
   deliver([this, duration] { store_->get_device().stall(duration); });
 }
 
+void ServerProcess::set_read_delay(Duration delay) {
+  deliver([this, delay] { store_->set_read_delay(delay); });
+}
+
 void ServerProcess::stall_membership_writes(Duration duration) {
   deliver([this, duration] { membership_store_->get_device().stall(duration); });
 }

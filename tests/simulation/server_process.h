@@ -50,6 +50,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void stall_disk(Duration duration);
   /// Leaves the journal working.
   void stall_store(Duration duration);
+  /// See SimulatedStore::set_read_delay. It lasts until the next start.
+  void set_read_delay(Duration delay);
   void stall_membership_writes(Duration duration);
   /// Applies to the connections that it accepts later.
   void set_client_principal(Principal principal) { client_principal_ = std::move(principal); }
@@ -87,6 +89,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
     return journal_monitor_ && journal_monitor_->has_unrecoverable_entries();
   }
   [[nodiscard]] bool is_quiescent() const { return is_running() && node_->is_quiescent(); }
+  [[nodiscard]] StatusResult get_status() { return is_running() ? node_->get_status() : StatusResult{}; }
   [[nodiscard]] std::uint32_t get_led_shard_count() {
     return is_running() ? node_->get_status().led_shard_count : 0;
   }

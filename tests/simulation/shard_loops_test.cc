@@ -130,7 +130,6 @@ TEST_F(ShardLoopsTest, DirectoryOfSingleLoopServersMigratesOnlyWhenHotAndKeepsIt
 class LeaderBalanceTest : public ShardLoopsTest {
  protected:
   void create_directory(const LoopOptions& loops) {
-    cluster.options.replication.balance = {.is_enabled = true, .min_load_bytes = 128};
     start_cluster({7, 28, 3}, loops);
     execute_call(Mkdir{"/d", 0777, 16, 3});
     initial_leaders = list_leaders();
@@ -144,11 +143,6 @@ class LeaderBalanceTest : public ShardLoopsTest {
     return {servers.begin(), servers.end()};
   }
 
-  void slow_down_server(std::uint32_t server) {
-    cluster.servers.at(server).set_cpu_cost({.per_iteration = 20ms});
-  }
-  std::uint64_t get_count(const char* name) { return cluster.world.get_counters().get(name); }
-
   std::set<std::uint32_t> initial_leaders;
 };
 
@@ -160,35 +154,6 @@ TEST_F(LeaderBalanceTest, HotShardsOfACrashedServerGoToSeveralIdleServers) {
   std::set<std::uint32_t> leaders = list_leaders();
   for (const std::uint32_t server : initial_leaders) leaders.erase(server);
   EXPECT_GE(leaders.size(), 2);
-}
-
-TEST_F(LeaderBalanceTest, HotShardsLeaveTheOnlySlowServerUntilTheLoadEnds) {
-  create_directory({.shard_loop_count = 2});
-  const std::uint64_t initial_transfer_count = get_count("raft.transfer_started");
-  const std::uint32_t slow_server = *initial_leaders.begin();
-  slow_down_server(slow_server);
-  create_files(150);
-  EXPECT_FALSE(list_leaders().contains(slow_server));
-  EXPECT_EQ(list_leaders().size(), 4);
-  EXPECT_EQ(get_count("replication.caches_warmed"), 2);
-  EXPECT_EQ(get_count("raft.transfer_started"), initial_transfer_count + 2);
-  cluster.world.run_for(12s);
-  create_files(1, 200);
-  EXPECT_EQ(list_leaders(), initial_leaders);
-}
-
-TEST_F(LeaderBalanceTest, NoShardMovesIfAllHotLeadersAreSlow) {
-  create_directory({.shard_loop_count = 2});
-  for (const std::uint32_t server : initial_leaders) slow_down_server(server);
-  create_files(80);
-  EXPECT_EQ(get_count("replication.caches_warmed"), 0);
-}
-
-TEST_F(LeaderBalanceTest, NoShardLeavesAServerWithoutShardLoops) {
-  create_directory({});
-  slow_down_server(*initial_leaders.begin());
-  create_files(80);
-  EXPECT_EQ(get_count("replication.caches_warmed"), 0);
 }
 
 }  // namespace

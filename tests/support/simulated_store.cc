@@ -200,7 +200,8 @@ std::optional<std::string> SimulatedStore::find_value(ShardId shard, std::string
 }
 
 Store::Lookup SimulatedStore::try_get(ShardId shard, std::string_view key, std::string& value) {
-  if (std::bernoulli_distribution{device_.get_options().needs_io_probability}(device_.get_random()))
+  if (read_delay_ > Duration{} ||
+      std::bernoulli_distribution{device_.get_options().needs_io_probability}(device_.get_random()))
     return Lookup::needs_io;
   std::optional<std::string> found_value = find_value(shard, key);
   if (!found_value) return Lookup::absent;
@@ -214,7 +215,7 @@ void SimulatedStore::get(ShardId shard, std::vector<std::string> keys,
   std::vector<std::optional<std::string>> values;
   values.reserve(keys.size());
   for (const std::string& key : keys) values.push_back(find_value(shard, key));
-  device_.submit(
+  submit_read(
       [values = std::move(values), on_read = std::move(on_read)]() mutable { on_read(std::move(values)); });
 }
 
@@ -226,7 +227,7 @@ void SimulatedStore::scan(ShardId shard, std::string begin, std::string end, std
   for (auto pair = pairs.lower_bound(begin);
        pair != pairs.end() && pair->first < end && result.size() < limit; ++pair)
     result.push_back({pair->first, pair->second});
-  device_.submit(
+  submit_read(
       [result = std::move(result), on_read = std::move(on_read)]() mutable { on_read(std::move(result)); });
 }
 
@@ -234,8 +235,32 @@ std::unique_ptr<StoreReader> SimulatedStore::open_reader(CompletionPoster poster
   return std::make_unique<PostingReader>(*this, std::move(poster));
 }
 
-void SimulatedStore::prefetch_keys(ShardId /*shard*/, std::vector<std::string> /*keys*/, Action on_done) {
-  device_.submit(std::move(on_done));
+void SimulatedStore::submit_read(Action on_read) {
+  if (read_delay_ == Duration{}) return device_.submit(std::move(on_read));
+  delayed_reads_.emplace_back(scheduler_.get_time(), std::move(on_read));
+  if (delayed_reads_.size() == 1) finish_delayed_reads();
+}
+
+void SimulatedStore::set_read_delay(Duration delay) {
+  read_delay_ = delay;
+  finish_delayed_reads();
+}
+
+void SimulatedStore::finish_delayed_reads() {
+  for (; !delayed_reads_.empty(); delayed_reads_.pop_front()) {
+    auto& [start_time, on_read] = delayed_reads_.front();
+    if (scheduler_.get_time() < start_time + read_delay_) {
+      read_timer_ = {scheduler_, start_time + read_delay_, [this] { finish_delayed_reads(); }};
+      return;
+    }
+    finished_read_delay_ = std::max(finished_read_delay_, scheduler_.get_time() - start_time);
+    device_.submit(std::move(on_read));
+  }
+}
+
+Duration SimulatedStore::take_read_latency() {
+  const Duration age = delayed_reads_.empty() ? 0s : scheduler_.get_time() - delayed_reads_.front().first;
+  return std::max(age, std::exchange(finished_read_delay_, {}));
 }
 
 void SimulatedStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {

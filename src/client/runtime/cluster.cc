@@ -36,6 +36,7 @@ void add_answer(const StatusResult& answer, ServerReport& report, ClusterStatus&
   report.is_disk_full = answer.storage.is_disk_full;
   report.is_out_of_space = answer.storage.is_out_of_space;
   report.is_rebuilding = answer.storage.is_rebuilding;
+  report.degradation = get_degradation_name(answer.degradation);
   report.led_shard_count = answer.led_shard_count;
   report.preferred_shard_count = answer.preferred_shard_count;
   for (const CounterValue& counter : answer.counters)
@@ -186,6 +187,27 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   });
   status.awaited_servers.assign(awaited_servers.begin(), awaited_servers.end());
   return status;
+}
+
+Result<void> Cluster::set_demoted(std::uint32_t server, bool is_demoted) const {
+  // The answers reveal the servers that client.toml does not list.
+  const Result<ClusterStatus> status = get_status();
+  if (!status) return std::unexpected(status.error());
+  if (server >= get_server_count()) return make_unknown_server_error(server, get_server_count());
+  if (status->shard_count == 0) return make_error(Status::retry, "no server is reachable");
+  const auto demoted_count = std::ranges::count_if(status->servers, [&](const ServerReport& report) {
+    return report.id != server && report.degradation == get_degradation_name(Degradation::demoted);
+  });
+  if (is_demoted && std::cmp_greater_equal(demoted_count, status->failure_tolerance)) {
+    return make_error(Status::busy,
+                      fmt::format("failure_tolerance is {}, and {} other servers are demoted; no more can be",
+                                  status->failure_tolerance, demoted_count));
+  }
+  const auto answers = client::broadcast_call(*runtime_, {static_cast<ServerId>(server)},
+                                              DemoteCall{is_demoted}, declaration_timeout);
+  if (!answers) return std::unexpected(answers.error());
+  if (answers->front().status) return {};
+  return make_error(Status::unknown, fmt::format("server {} did not answer", server));
 }
 
 Result<void> Cluster::declare_lost(const std::vector<std::uint32_t>& servers) const {

@@ -18,7 +18,7 @@ struct ServerAnswer {
   bool is_at_connection_limit = false;
 };
 
-/// Sends `body`, a StatusCall or DeclareLostCall, to each of `servers` on a connection of its own. Blocks
+/// Sends `body`, an administrative call, to each of `servers` on a connection of its own. Blocks
 /// until all have answered or failed, or for `timeout`. The answers are in the order of `servers`.
 [[nodiscard]] Result<std::vector<ServerAnswer>> broadcast_call(Cluster::Runtime& runtime,
                                                                const std::vector<ServerId>& servers,

@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include <set>
+#include <tuple>
 
 #include "common/config/config_reader.h"
 #include "common/config/files.h"
@@ -40,8 +41,8 @@ checkpoint_mib = {}
 {}
 # Event loops and the journal get real-time priority on cores of their own, if the host has enough.
 realtime_threads = {}
-# Hands a hot shard to another server if this one is much slower than the other leaders. Each move pauses the shard.
-move_slow_leaders = {}
+# This server finds a peer slow from this round trip on, if its other peers are much faster. With 0, it finds none slow.
+slow_server_ms = {}
 
 # The peer address of each server, in order of server id. Servers that are added later need no entry.
 peer_addresses = {}
@@ -140,7 +141,9 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.shard_loop_count = read_loop_count(reader, "shard_loops");
   if (reader.has_key("loop_cpus")) config.loop_cpus = read_cpu_list(reader, "loop_cpus");
   config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
-  config.moves_slow_leaders = reader.read_boolean("move_slow_leaders", config.moves_slow_leaders);
+  config.slow_server_ms = reader.read_integer("slow_server_ms", 0, 10'000, config.slow_server_ms);
+  // Releases up to 0.4.1 wrote this key into every file. It has no effect.
+  std::ignore = reader.read_boolean("move_slow_leaders", false);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
   config.store = read_store_table(reader);
@@ -161,7 +164,7 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
       config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
       format_loop_count_line("session_loops", config.session_loop_count),
       format_loop_count_line("shard_loops", config.shard_loop_count), format_loop_cpus_line(config.loop_cpus),
-      config.uses_realtime_threads, config.moves_slow_leaders, format_toml_addresses(config.peer_addresses),
+      config.uses_realtime_threads, config.slow_server_ms, format_toml_addresses(config.peer_addresses),
       format_toml_string(config.cluster_id), map.server_count, map.shard_count, map.failure_tolerance,
       map.lease_duration / 1ms, map.name_hash_seed, format_racks_line(map), format_store_table(config.store),
       format_toml_credentials(config.credentials));

@@ -34,11 +34,8 @@ struct ServerConfig {
   std::optional<std::uint32_t> shard_loop_count;
   std::vector<unsigned> loop_cpus;    ///< Ascending. If there are any, they are reserved for the event loops.
   bool uses_realtime_threads = true;  ///< See base/thread_placement.h.
-  /// Keeps the slowest server from setting a hot directory's rate. It is off because no gain has been
-  /// measured, while a move pauses its shard for up to 0.2 s. Turn it on if some servers are permanently
-  /// several times slower than the others. See journal/leader-balance.md.
-  bool moves_slow_leaders = false;
-  std::string cluster_id;  ///< Random, chosen when the cluster is created.
+  std::uint32_t slow_server_ms = 25;  ///< See HealthOptions::slow_round_trip.
+  std::string cluster_id;             ///< Random, chosen when the cluster is created.
   ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.
   std::vector<Address> peer_addresses;  ///< Indexed by ServerId, at least up to `server`.
   std::optional<StoreConfig> store;

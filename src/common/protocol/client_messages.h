@@ -12,6 +12,7 @@
 
 #include "common/base/clock.h"
 #include "common/protocol/content_calls.h"
+#include "common/protocol/degradation.h"
 #include "common/protocol/file_calls.h"
 #include "common/protocol/file_lock_calls.h"
 #include "common/protocol/grant_key.h"
@@ -158,11 +159,17 @@ struct StatusResult {
   StorageStatus storage;
   std::vector<ServerId> detoured_servers;   ///< Those that this server reaches only through others.
   std::vector<std::string> store_warnings;  ///< Only from the leader of the root's shard.
+  Degradation degradation = Degradation::none;
 };
 
 /// Answered with StatusResult.
 struct DeclareLostCall {
   std::vector<ServerId> servers;
+};
+
+/// Starts or ends Degradation::demoted of the receiver. Answered with StatusResult.
+struct DemoteCall {
+  bool is_demoted = true;
 };
 
 /// Answered at once with StatusResult. Only the leader of the membership group acts on it.
@@ -179,9 +186,9 @@ struct MaintenanceResult {
   std::string body;  ///< With Status::ok, the request's encoded Result; else a message.
 };
 
-using CallBody =
-    std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, StatusCall,
-                 DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall, ContentCall, FileCall>;
+using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, StatusCall,
+                              DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall,
+                              ContentCall, FileCall, DemoteCall>;
 using ResultBody =
     std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, FileLockResult,
                  StatusResult, InspectResult, MaintenanceResult, ContentResult, FileResult>;
@@ -305,6 +312,9 @@ struct OverloadNotice {
 /// Advises the client to move its session to `server`, which is less loaded. The connection stays usable.
 struct Redirect {
   ServerId server{};
+  /// Of the sender. Unless it is none, the session moves whatever that costs its cache. A pinned session
+  /// moves only for Degradation::stopping.
+  Degradation degradation = Degradation::none;
 };
 
 /// The first message on an administrative connection to a server that refuses new sessions.

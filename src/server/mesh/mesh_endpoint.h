@@ -11,6 +11,7 @@
 
 #include "common/base/codec.h"
 #include "common/base/scheduler.h"
+#include "common/protocol/degradation.h"
 #include "server/mesh/endpoint.h"
 #include "server/mesh/round_clock.h"
 
@@ -134,6 +135,14 @@ class MeshEndpoint {
     get_link(self_.server).read_delay.store(read_delay);
   }
 
+  /// Returns what `server` last reported. Only the servers that exchange a ServerStatus with this one do.
+  [[nodiscard]] Degradation get_degradation(ServerId server) const {
+    return get_link(server).degradation.load();
+  }
+  void set_degradation(ServerId server, Degradation degradation) {
+    get_link(server).degradation.store(degradation);
+  }
+
   /// Returns whether this server hears its peers, but too few of them hear it.
   [[nodiscard]] bool is_mute() const { return shared_->is_mute.load(); }
   void set_mute(bool is_mute) { shared_->is_mute.store(is_mute); }
@@ -179,6 +188,7 @@ class MeshEndpoint {
     Published<Duration> delay{};
     Published<Duration> read_delay{};
     Published<Duration> round_trip{};
+    Published<Degradation> degradation{};
   };
 
   /// What the endpoints of one server share. Only the atomic members change while loops run.

@@ -15,10 +15,6 @@ class Checkpointer {
 
   /// Starts a checkpoint if one is due.
   void flush();
-  /// Makes a checkpoint due, unless one is in flight.
-  void request_checkpoint() {
-    if (!start_time_) deadline_ = environment_.context.scheduler.get_time();
-  }
   /// Runs `action` now, or when the checkpoint in flight has completed.
   void call_when_idle(Action action);
   /// Recomputes the environment's uncheckpointed_bytes.

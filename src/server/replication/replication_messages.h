@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/protocol/degradation.h"
 #include "common/protocol/membership.h"
 #include "server/replication/raft/raft_messages.h"
 #include "server/storage/disk_space.h"
@@ -22,6 +23,19 @@ struct LedShard {
   bool is_settled = false;  ///< The group is ready for the version after the sender's membership.
 };
 
+/// The part of a ServerStatus that HealthMonitors exchange.
+struct HealthReport {
+  TimePoint send_time;
+  /// The `send_time` of the receiver's most delayed report since the previous echo, plus the time for which
+  /// the sender has held it.
+  std::optional<TimePoint> echoed_time;
+  Duration read_latency{};  ///< From Store::take_read_latency.
+  Duration sync_age{};
+  Degradation degradation = Degradation::none;
+  bool is_awaiting_degradation = false;     ///< The sender is slow, but too many others are degraded.
+  Degradation verdict = Degradation::none;  ///< The sender's opinion of the receiver.
+};
+
 /// Sent to the StatusPeers in each heartbeat interval, and when the sender's leaderships change.
 struct ServerStatus {
   bool can_lead = false;  ///< The sender is confirmed, has a working disk and reaches a quorum.
@@ -36,6 +50,7 @@ struct ServerStatus {
   bool has_deferred_damage = false;  ///< See DamageRestartPolicy.
   /// From SyncBatcher::get_recent_sync_duration. Absent if more than slow syncs keep the sender from leading.
   std::optional<Duration> sync_duration;
+  HealthReport health;
 };
 
 /// Answered with the receiver's Membership.
@@ -71,23 +86,11 @@ struct SnapshotAcknowledgement {
   std::optional<std::uint64_t> resume_segment_index;
 };
 
-/// Asks a follower to prepare for a transfer of leadership. It is repeated until the WarmUpReply.
-struct WarmUpRequest {
-  ShardId shard{};
-  Term term{};
-  std::uint8_t move_count = 0;  ///< Since the shard left its preferred leader, with this move.
-  bool operator==(const WarmUpRequest&) const = default;
-};
-
-struct WarmUpReply {
-  WarmUpRequest request;
-};
-
 /// A sender has at most this many chunks of one snapshot unacknowledged.
 inline constexpr std::size_t snapshot_window_chunk_count = 4;
 
 using ReplicationMessage =
     std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement, MembershipRequest,
-                 Membership, MembershipProofRequest, MembershipProof, WarmUpRequest, WarmUpReply>;
+                 Membership, MembershipProofRequest, MembershipProof>;
 
 }  // namespace fieldlock

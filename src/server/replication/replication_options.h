@@ -7,21 +7,16 @@
 
 namespace fieldlock {
 
-/// See LeaderBalancer.
-struct LeaderBalanceOptions {
-  /// Frees a directory from one slow server's rate. It is off because a move stops the shard for up to 200
-  /// ms. Turn it on if one server's shard loops limit a lasting load. See journal/leader-balance.md.
-  bool is_enabled = false;
-  /// A shard loop is too slow from this delay, if that is also delay_factor times the median of the other hot
-  /// leaders.
-  Duration min_delay = 2ms;
-  int delay_factor = 3;
-  Duration min_overload_duration = 2s;
-  /// A server that proposes less in a heartbeat interval has no hot shard.
-  std::size_t min_load_bytes = std::size_t{8} << 10U;
-  Duration warm_up_timeout = 5s;
-  /// A moved shard returns to its preferred leader this long after its load has ended.
-  Duration pin_duration = 10s;
+/// See HealthMonitor.
+struct HealthOptions {
+  /// No peer is slow below this mean round trip, or below 0.4 times this for a disk read and 40 times this
+  /// for a journal sync. With 0, no peer is slow at all.
+  Duration slow_round_trip = 25ms;
+  /// Latencies are averaged over periods of this length.
+  Duration period = 1s;
+  /// A degraded server returns when it has not been slow for its probation, which doubles at each relapse.
+  Duration min_probation = 10s;
+  Duration max_probation = 640s;
 };
 
 struct ReplicationOptions {
@@ -37,7 +32,7 @@ struct ReplicationOptions {
   /// A checkpoint also starts this long after the last one, if anything was committed.
   Duration checkpoint_interval = 10s;
   PipelineOptions pipeline;
-  LeaderBalanceOptions balance;
+  HealthOptions health;
 };
 
 }  // namespace fieldlock

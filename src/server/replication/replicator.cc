@@ -6,7 +6,7 @@
 #include "common/protocol/server_health.h"
 #include "server/replication/checkpointer.h"
 #include "server/replication/damage_restart_policy.h"
-#include "server/replication/leader_balancer.h"
+#include "server/replication/health_monitor.h"
 #include "server/replication/log_recovery.h"
 #include "server/replication/membership_coordinator.h"
 #include "server/replication/participation_monitor.h"
@@ -52,7 +52,7 @@ class Replicator::Components {
         checkpointer_(environment_, replicas_, storage.store),
         stall_policy_(context, checkpointer_, peers_, status_peers_),
         damage_policy_(context, replicas_, peers_, storage.store),
-        balancer_(environment_, replicas_, peers_, checkpointer_, storage.store),
+        health_(environment_, peers_, storage.store),
         snapshot_sender_(environment_, replicas_, peers_, storage.store),
         snapshot_receiver_(environment_, checkpointer_, storage.store),
         learner_(environment_, storage.membership_store,
@@ -98,16 +98,6 @@ class Replicator::Components {
                                    handle_membership_proof(sender.server, proof);
                                    return true;
                                  },
-                                 [&](WarmUpRequest& request) {
-                                   ShardReplica* replica = find_replica(request.shard);
-                                   if (replica != nullptr)
-                                     balancer_.handle_request(sender.server, *replica, request);
-                                   return is_group(request.shard);
-                                 },
-                                 [&](WarmUpReply& reply) {
-                                   balancer_.handle_reply(sender.server, reply);
-                                   return true;
-                                 },
                                  [&](SnapshotChunk& chunk) {
                                    ShardReplica* replica = find_replica(chunk.shard);
                                    if (replica == nullptr) return is_group(chunk.shard);
@@ -142,6 +132,7 @@ class Replicator::Components {
     ReplicationMetrics metrics{environment_.journal.get_sync_age(), environment_.uncheckpointed_bytes};
     for (const auto& replica : replicas_)
       replica->add_metrics(metrics, find_leader(replica->get_shard()).has_value());
+    health_.add_metrics(metrics);
     return metrics;
   }
 
@@ -196,6 +187,8 @@ class Replicator::Components {
       }
     }
   }
+
+  void set_demoted(bool is_demoted) { health_.set_demoted(is_demoted); }
 
   void request_membership_change(const MembershipChange& change) {
     if (ShardReplica* replica = find_replica(context_.cluster_map.get_membership_group()))
@@ -273,7 +266,8 @@ class Replicator::Components {
     for (const auto& replica : replicas_) replica->get_group().handle_server_heard(server);
     environment_.ranking.set_load(server, status.proposal_load);
     learner_.handle_version(server, status.membership_version);
-    if (status.expects_reply && !status_peers_.contains(server)) environment_.send(server, make_status());
+    health_.handle_report(server, status.health);
+    if (status.expects_reply && !status_peers_.contains(server)) send_status(server, make_status());
     return peers_.handle_status(server, status);
   }
 
@@ -322,15 +316,16 @@ class Replicator::Components {
     context_.mesh.set_mute(is_mute());
     stall_policy_.tick();
     damage_policy_.tick();
-    balancer_.tick();
+    health_.tick();
     update_disk_space();
     const bool is_journal_behind = is_journal_behind_followers();
     const bool cannot_continue =
         (is_journal_behind && environment_.journal.get_sync_age() > min_hang_duration) || is_disk_full() ||
-        learner_.is_stalled();
+        learner_.is_stalled() || is_degraded();
     for (const auto& replica : replicas_) {
       replica->get_group().tick();
       if (!replica->is_authority()) continue;
+      replica->get_return_backoff().record_leadership(replica->get_term(), context_.scheduler.get_time());
       const bool must_give_up = cannot_continue || is_leaving(*replica);
       // A new leader starts each snapshot again, so occasional slow syncs could keep one from ever ending.
       if (must_give_up || stall_policy_.is_outlier() || !snapshot_sender_.is_sending(replica->get_shard()))
@@ -347,6 +342,7 @@ class Replicator::Components {
     if (tick_count_ % progress_report_tick_count == 0) report_membership_progress();
   }
 
+  [[nodiscard]] bool is_degraded() const { return environment_.degradation != Degradation::none; }
   [[nodiscard]] bool is_disk_full() const { return environment_.disk_space.state == DiskState::full; }
 
   void update_disk_space() {
@@ -379,12 +375,12 @@ class Replicator::Components {
 
   /// Until the inherited leases have expired and their rows are updated, a successor would wait a whole lease
   /// for the previous process of a restarted server.
-  [[nodiscard]] bool may_return_to_preferred_leader(const ShardReplica& replica) const {
+  [[nodiscard]] bool may_return_to_preferred_leader(ShardReplica& replica) const {
     // The first `cluster start` waits for the preferred leaders.
     constexpr Duration max_delay = 10s;
     const Duration full_delay = context_.cluster_map.lease_duration * 5 / 4;
     const Duration delay = replica.awaits_lease_expiry() ? full_delay : std::min(full_delay, max_delay);
-    return !balancer_.is_pinned(replica.get_shard()) &&
+    return replica.get_return_backoff().allows_return(context_.scheduler.get_time()) &&
            context_.scheduler.get_time() >= replica.get_predecessor_contact_bound() + delay;
   }
 
@@ -398,6 +394,8 @@ class Replicator::Components {
           (must_give_up || (voter == voters.front() && may_return_to_preferred_leader(replica)) ||
            stall_policy_.try_reserve_transfer(voter))) {
         leader.prepare_transfer(voter);
+        if (voter == voters.front())
+          replica.get_return_backoff().record_return(context_.scheduler.get_time());
         return;
       }
       if (!must_give_up && !stall_policy_.is_outlier()) return;
@@ -433,7 +431,8 @@ class Replicator::Components {
                          environment_.journal.get_sync_age() > std::max(min_hang_duration, 2 * max_duration);
     const bool is_membership_hung =
         learner_.get_write_age() > std::max(min_hang_duration, get_membership_write_timeout(max_duration));
-    const bool must_give_up = is_hung || is_membership_hung || is_disk_full() || is_leaving(replica);
+    const bool must_give_up =
+        is_hung || is_membership_hung || is_disk_full() || is_leaving(replica) || is_degraded();
     Leader& leader = *replica.get_group().find_leader_role();
     for (const ServerId voter : voters) {
       if (find_sync_duration(voter).value_or(Duration::max()) > max_duration || !leader.is_caught_up(voter) ||
@@ -452,7 +451,7 @@ class Replicator::Components {
       return configuration.voters.front() != self_ || configuration.has_quorum(is_connected);
     };
     return is_confirmed() && !checkpointer_.is_stalled() && !learner_.is_stalled() && !is_disk_full() &&
-           !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
+           !is_degraded() && !stall_policy_.is_outlier() && std::ranges::all_of(replicas_, reaches_quorum);
   }
 
   [[nodiscard]] ServerStatus make_status() const {
@@ -471,13 +470,18 @@ class Replicator::Components {
     return status;
   }
 
+  void send_status(ServerId server, ServerStatus status) {
+    status.health = health_.make_report(server);
+    environment_.send(server, std::move(status));
+  }
+
   void broadcast_status() {
     environment_.has_leadership_changed = false;
     ServerStatus status = make_status();
     status.expects_reply = true;
     for (const ServerId server : status_peers_.get_servers()) {
       status.hears_receiver = peers_.is_heard(server);
-      environment_.send(server, status);
+      send_status(server, status);
     }
   }
 
@@ -487,7 +491,7 @@ class Replicator::Components {
     if (std::ranges::none_of(replicas_, [&](const auto& replica) { return is_settled(*replica); })) return;
     const ServerStatus status = make_status();
     for (const ServerId voter : cluster_map.get_voters(cluster_map.get_membership_group())) {
-      if (voter != self_ && !status_peers_.contains(voter)) environment_.send(voter, status);
+      if (voter != self_ && !status_peers_.contains(voter)) send_status(voter, status);
     }
   }
 
@@ -503,7 +507,7 @@ class Replicator::Components {
   Checkpointer checkpointer_;
   StoreStallPolicy stall_policy_;
   DamageRestartPolicy damage_policy_;
-  LeaderBalancer balancer_;
+  HealthMonitor health_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
   MembershipLearner learner_;
@@ -553,6 +557,8 @@ void Replicator::probe_journal() { components_->probe_journal(); }
 std::vector<ServerId> Replicator::get_awaited_servers() const { return components_->get_awaited_servers(); }
 
 void Replicator::declare_lost(const std::vector<ServerId>& servers) { components_->declare_lost(servers); }
+
+void Replicator::set_demoted(bool is_demoted) { components_->set_demoted(is_demoted); }
 
 void Replicator::request_membership_change(const MembershipChange& change) {
   components_->request_membership_change(change);

@@ -77,6 +77,9 @@ class Replicator {
   /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
   /// silent. A server that is heard again counts again.
   void declare_lost(const std::vector<ServerId>& servers);
+  /// See DemoteCall.
+  void set_demoted(bool is_demoted);
+
   /// Starts `change` if this server leads the membership group and can. The membership shows the outcome.
   void request_membership_change(const MembershipChange& change);
 

@@ -84,10 +84,6 @@ class LeadershipListener : public ShardLogListener {
   virtual void on_membership_fetched(const Membership& /*membership*/) {}
   /// The listener must pass `membership` to ClusterMap::set_membership of the server's cluster map.
   virtual void on_membership_learned(const Membership& membership) = 0;
-  /// Returns how long input waits for the loop of `shard`, or nothing if that is the replicator's loop.
-  [[nodiscard]] virtual std::optional<Duration> find_shard_loop_delay(ShardId /*shard*/) const {
-    return std::nullopt;
-  }
 };
 
 }  // namespace fieldlock

@@ -8,6 +8,7 @@
 #include "server/replication/replication_messages.h"
 #include "server/replication/replication_metrics.h"
 #include "server/replication/replication_options.h"
+#include "server/replication/return_backoff.h"
 #include "server/replication/shard_log.h"
 #include "server/replication/sync_batcher.h"
 
@@ -25,12 +26,13 @@ struct ReplicaEnvironment {
   FollowerRanking ranking;
   std::vector<ShardReplica*> proposing_replicas;  ///< Those with entries that were not flushed.
   std::size_t uncheckpointed_bytes = 0;           ///< Of the committed entries of all shards.
-  std::size_t led_bytes = 0;            ///< Committed as a leader since the last checkpoint started.
-  bool has_leadership_changed = false;  ///< Since the last ServerStatus.
-  DiskSpace disk_space;                 ///< Of this server, at the last tick.
-  bool is_out_of_space = false;         ///< See Replicator::is_out_of_space.
-  bool is_space_critical = false;       ///< See ShardLog::is_space_critical.
-  bool is_superseded = false;           ///< See Replicator::is_superseded.
+  std::size_t led_bytes = 0;                    ///< Committed as a leader since the last checkpoint started.
+  bool has_leadership_changed = false;          ///< Since the last ServerStatus.
+  DiskSpace disk_space;                         ///< Of this server, at the last tick.
+  bool is_out_of_space = false;                 ///< See Replicator::is_out_of_space.
+  bool is_space_critical = false;               ///< See ShardLog::is_space_critical.
+  bool is_superseded = false;                   ///< See Replicator::is_superseded.
+  Degradation degradation = Degradation::none;  ///< Of this server.
 
   /// Returns the uncheckpointed_bytes above which the server proposes no entries.
   [[nodiscard]] std::size_t get_max_backlog_bytes() const {
@@ -66,6 +68,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   /// Returns whether this server is a voter or a learner. A former one keeps its replica.
   [[nodiscard]] bool is_member() const { return get_state().configuration.is_member(get_state().self); }
   void set_checkpoint_index(LogIndex index) { checkpoint_index_ = index; }
+  [[nodiscard]] ReturnBackoff& get_return_backoff() { return return_backoff_; }
   /// Requires is_authority.
   [[nodiscard]] LogProgress get_progress() const;
   /// Sends the proposed entries.
@@ -103,7 +106,9 @@ class ShardReplica final : public ShardLog, private RaftHost {
     environment_.journal.call_when_synced(std::move(on_synced));
   }
   [[nodiscard]] Backlog get_backlog() const override { return environment_.get_backlog(); }
-  [[nodiscard]] bool is_disk_slow() const override { return environment_.journal.is_slow(); }
+  [[nodiscard]] bool is_slow() const override {
+    return environment_.journal.is_slow() || environment_.degradation != Degradation::none;
+  }
   void on_commit(std::size_t byte_count) override {
     environment_.uncheckpointed_bytes += byte_count;
     if (is_authority_) environment_.led_bytes += byte_count;
@@ -124,6 +129,7 @@ class ShardReplica final : public ShardLog, private RaftHost {
   bool is_authority_ = false;
   bool awaits_lease_expiry_ = false;
   bool has_unflushed_proposals_ = false;
+  ReturnBackoff return_backoff_;
   RaftGroup group_;
 };
 

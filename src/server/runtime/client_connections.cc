@@ -20,7 +20,7 @@ bool starts_administrative_call(std::string_view first_frame) {
   const CallBody& body = std::get<Call>(message).body;
   return std::holds_alternative<StatusCall>(body) || std::holds_alternative<DeclareLostCall>(body) ||
          std::holds_alternative<ChangeMembershipCall>(body) || std::holds_alternative<InspectCall>(body) ||
-         std::holds_alternative<MaintenanceCall>(body);
+         std::holds_alternative<MaintenanceCall>(body) || std::holds_alternative<DemoteCall>(body);
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
              .loops = loop_options,
              .replication = {.checkpoint_bytes = std::size_t{config.checkpoint_mib} << 20U,
                              .pipeline = {.are_all_followers_eager = count_local_servers(config) == 1},
-                             .balance = {.is_enabled = config.moves_slow_leaders}},
+                             .health = {.slow_round_trip = config.slow_server_ms * 1ms}},
              .authority = {.max_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
                            .content_retention = config.content_retention_ms * 1ms,
                            .log_warning = log_warning},

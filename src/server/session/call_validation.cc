@@ -76,6 +76,7 @@ struct CallValidator {
   Status operator()(const LocateCall& call) const { return validate_inode(call.inode); }
   Status operator()(const FileLockCall& call) const { return validate_file_lock_call(call, cluster_map); }
   Status operator()(const StatusCall& /*call*/) const { return Status::ok; }
+  Status operator()(const DemoteCall& /*call*/) const { return Status::ok; }
   Status operator()(const InspectCall& /*call*/) const { return Status::ok; }
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
   Status operator()(const MaintenanceCall& /*call*/) const { return Status::ok; }

@@ -1,6 +1,7 @@
 #include "server/session/session_balancer.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace fieldlock {
@@ -36,6 +37,11 @@ void SessionBalancer::start_period() {
   if (now - max_delay_age > period_end_) mean_delays_ = mean_latencies_ = {};
   period_end_ = now + period;
   update_mean_delays();
+  if (get_own_degradation() != Degradation::none) {
+    select_targets([](ServerId /*server*/) { return true; });
+    remaining_redirect_count_ = targets_.empty() ? 0 : std::numeric_limits<std::size_t>::max();
+    return;
+  }
   select_targets(std::bind_front(&SessionBalancer::relieves_hot_leader, this));
   remaining_redirect_count_ = std::min(targets_.size(), max_period_redirect_count);
   if (targets_.empty()) balance_latency();
@@ -50,6 +56,7 @@ void SessionBalancer::select_targets(const std::function<bool(ServerId)>& is_sel
   for (std::size_t index = 0; index < mean_delays_.size(); ++index) {
     const auto server = static_cast<ServerId>(index);
     if (server != context_.mesh.get_self().server && context_.cluster_map.is_active(server) &&
+        context_.mesh.get_degradation(server) == Degradation::none &&
         context_.mesh.get_last_receive_time(server) > context_.scheduler.get_time() - max_delay_age &&
         is_selected(server))
       targets_.push_back(server);
@@ -102,7 +109,7 @@ void SessionBalancer::redirect_session(Session& session) {
   session.next_redirect_time = now + redirect_retry_delay;
   --remaining_redirect_count_;
   context_.counters.record("session.redirected");
-  sessions_.send(session, Redirect{targets_[context_.random() % targets_.size()]});
+  sessions_.send(session, Redirect{targets_[context_.random() % targets_.size()], get_own_degradation()});
 }
 
 }  // namespace fieldlock

@@ -17,7 +17,8 @@ struct BalancerOptions {
 };
 
 /// Moves sessions from a hot leader with one loop, or from a server with a long round trip, to servers with
-/// less latency. See journal/session-balancing.md and journal/cluster-latency.md.
+/// less latency, and all sessions from a degraded server. See journal/session-balancing.md and
+/// journal/cluster-latency.md.
 class SessionBalancer {
  public:
   SessionBalancer(ServerContext context, SessionTable& sessions, const BalancerOptions& options,
@@ -29,14 +30,22 @@ class SessionBalancer {
     if (context_.scheduler.get_time() >= period_end_) start_period();
     if (remaining_redirect_count_ > 0) redirect_session(session);
   }
+  /// A degraded server also redirects the sessions that only read their caches, because writes wait for
+  /// their revokes.
+  void record_renewal(Session& session) {
+    if (get_own_degradation() != Degradation::none) record_call(session);
+  }
 
  private:
+  [[nodiscard]] Degradation get_own_degradation() const {
+    return context_.mesh.get_degradation(context_.mesh.get_self().server);
+  }
   void start_period();
   void update_mean_delays();
   [[nodiscard]] Duration get_latency(ServerId server) const {
     return mean_latencies_[std::to_underlying(server)];
   }
-  /// Sets `targets_` to the other active servers that were heard recently and satisfy `is_selected`.
+  /// Sets `targets_` to the other active, healthy servers that were heard recently and satisfy `is_selected`.
   void select_targets(const std::function<bool(ServerId)>& is_selected);
   [[nodiscard]] bool relieves_hot_leader(ServerId server) const;
   /// Redirects to the faster half of the servers, at a rate in proportion to the excess over their median.

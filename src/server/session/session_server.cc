@@ -159,7 +159,9 @@ class SessionServer::Components {
     }
     const auto* change_membership = std::get_if<ChangeMembershipCall>(&call.body);
     if (change_membership != nullptr) administration_.request_membership_change(change_membership->change);
-    if (declare_lost != nullptr || change_membership != nullptr ||
+    const auto* demote = std::get_if<DemoteCall>(&call.body);
+    if (demote != nullptr) administration_.set_demoted(demote->is_demoted);
+    if (declare_lost != nullptr || change_membership != nullptr || demote != nullptr ||
         std::holds_alternative<StatusCall>(call.body)) {
       administration_.collect_status(make_reply_callback(session.connection, call.call_id));
     } else if (auto* inspect = std::get_if<InspectCall>(&call.body)) {
@@ -198,6 +200,7 @@ class SessionServer::Components {
   bool handle_message(Session& session, const RenewLease& renewal) {
     session.transit_delay.record_message(renewal.sent_time, context_.scheduler.get_time());
     leases_.renew(session, renewal.sent_time);
+    balancer_.record_renewal(session);
     return true;
   }
 

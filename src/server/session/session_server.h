@@ -27,6 +27,7 @@ class Administration {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Returns whether `server` is among those that propose the most bytes.
   [[nodiscard]] virtual bool is_hot_leader(ServerId server) const = 0;
   virtual void declare_lost(const std::vector<ServerId>& servers) = 0;
+  virtual void set_demoted(bool is_demoted) = 0;
   virtual void request_membership_change(const MembershipChange& change) = 0;
   virtual void start_maintenance(const MaintenanceCall& call,
                                  std::move_only_function<void(MaintenanceResult)> on_reply) = 0;

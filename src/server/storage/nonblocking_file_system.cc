@@ -15,6 +15,7 @@
 #include "server/storage/failure_handler.h"
 #include "server/storage/info_logger.h"
 #include "server/storage/posix_file.h"
+#include "server/storage/read_timer.h"
 #include "server/storage/table_file.h"
 #include "server/storage/table_format.h"
 #include "server/storage/table_writer.h"
@@ -80,6 +81,7 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
                          rocksdb::IODebugContext* /*context*/) const override {
     *result = {};
     if (current_scope == nullptr) {
+      const ReadTimer::TimedRead timed_read;
       rocksdb::IOStatus status = catch_io_status(
           [&] { *result = {scratch, file_.read_at(offset, {scratch, byte_count})}; }, /*is_read=*/true);
       if (!status.ok()) table_read_error = status;

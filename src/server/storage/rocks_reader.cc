@@ -16,7 +16,8 @@ StoreReader::Lookup RocksReader::try_get(ShardId shard, std::string_view key, st
 
 void RocksReader::get(ShardId shard, std::vector<std::string> keys,
                       std::move_only_function<void(std::vector<std::optional<std::string>>)> on_read) {
-  auto read_values = [&database = database_, shard, keys = std::move(keys)] {
+  auto read_values = [&database = database_, &timer = read_timer_, shard, keys = std::move(keys)] {
+    const ReadTimer::Scope timer_scope{timer};
     std::vector<std::optional<std::string>> values;
     values.reserve(keys.size());
     for (const std::string& key : keys) values.push_back(database.get(make_data_key(shard, key)));
@@ -27,8 +28,9 @@ void RocksReader::get(ShardId shard, std::vector<std::string> keys,
 
 void RocksReader::scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
                        std::move_only_function<void(std::vector<KeyValue>)> on_read) {
-  auto read_pairs = [&database = database_, begin_key = make_data_key(shard, begin),
+  auto read_pairs = [&database = database_, &timer = read_timer_, begin_key = make_data_key(shard, begin),
                      end_key = make_data_key(shard, end), limit] {
+    const ReadTimer::Scope timer_scope{timer};
     std::vector<KeyValue> pairs;
     if (limit == 0) return pairs;
     database.scan(begin_key, end_key, [&](std::string_view key, std::string_view value) {

@@ -5,6 +5,7 @@
 
 #include "server/storage/job_dispatcher.h"
 #include "server/storage/range_filters.h"
+#include "server/storage/read_timer.h"
 #include "server/storage/rocks_database.h"
 
 namespace fieldlock {
@@ -13,8 +14,12 @@ namespace fieldlock {
 class RocksReader final : public StoreReader {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   RocksReader(const RocksDatabase& database, RangeFilters& filters, WorkerPool& read_threads,
-              CompletionPoster poster)
-      : database_(database), filters_(filters), read_threads_(read_threads), dispatcher_(std::move(poster)) {}
+              ReadTimer& read_timer, CompletionPoster poster)
+      : database_(database),
+        filters_(filters),
+        read_threads_(read_threads),
+        read_timer_(read_timer),
+        dispatcher_(std::move(poster)) {}
   ~RocksReader() override { dispatcher_.revoke_poster(); }
 
   [[nodiscard]] Lookup try_get(ShardId shard, std::string_view key, std::string& value) override;
@@ -27,6 +32,7 @@ class RocksReader final : public StoreReader {  // NOLINT(cppcoreguidelines-spec
   const RocksDatabase& database_;
   RangeFilters& filters_;
   WorkerPool& read_threads_;
+  ReadTimer& read_timer_;
   std::string key_buffer_;
   JobDispatcher dispatcher_;
 };

@@ -52,6 +52,7 @@ struct RocksStore::State {
   RecoveredStore recovered = recover_shards(database);
   SpaceManager space_manager;
   std::atomic<bool> has_deferred_damage = false;
+  ReadTimer read_timer;
   // The pools follow what their jobs use, so that they stop first.
   WorkerPool read_threads;
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
@@ -59,7 +60,7 @@ struct RocksStore::State {
   WorkerPool snapshot_read_threads{"snapshot-read", get_snapshot_thread_count(), ThreadRole::background};
   WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::worker};
   RangeFilters filters{{&database, &checkpoint_thread, &view_threads, max_filter_bytes}, poster};
-  RocksReader reader{database, filters, read_threads, poster};
+  RocksReader reader{database, filters, read_threads, read_timer, poster};
   SnapshotContext snapshot_context{.database = &database,
                                    .read_threads = &snapshot_read_threads,
                                    .write_thread = &snapshot_write_thread,
@@ -115,19 +116,10 @@ void RocksStore::scan(ShardId shard, std::string begin, std::string end, std::si
 
 std::unique_ptr<StoreReader> RocksStore::open_reader(CompletionPoster poster) {
   return std::make_unique<RocksReader>(state_->database, state_->filters, state_->read_threads,
-                                       std::move(poster));
+                                       state_->read_timer, std::move(poster));
 }
 
-void RocksStore::prefetch_keys(ShardId shard, std::vector<std::string> keys, Action on_done) {
-  auto record_absent_keys = [&filters = state_->filters, shard, keys,
-                             on_done = std::move(on_done)](const auto& values) mutable {
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      if (!values[index]) filters.record_absent_key(shard, keys[index]);
-    }
-    on_done();
-  };
-  get(shard, std::move(keys), std::move(record_absent_keys));
-}
+Duration RocksStore::take_read_latency() { return state_->read_timer.take_latency(); }
 
 void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {
   auto shared = std::make_shared<std::vector<ShardCheckpoint>>(std::move(checkpoints));

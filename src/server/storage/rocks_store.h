@@ -55,7 +55,7 @@ class RocksStore final : public Store {
   void scan(ShardId shard, std::string begin, std::string end, std::size_t limit,
             std::move_only_function<void(std::vector<KeyValue>)> on_read) override;
   [[nodiscard]] std::unique_ptr<StoreReader> open_reader(CompletionPoster poster) override;
-  void prefetch_keys(ShardId shard, std::vector<std::string> keys, Action on_done) override;
+  [[nodiscard]] Duration take_read_latency() override;
   void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) override;
   void open_snapshot_reader(ShardId shard,
                             std::move_only_function<void(std::unique_ptr<SnapshotReader>)> on_open) override;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/clock.h"
 #include "common/base/ids.h"
 #include "common/base/scheduler.h"
 #include "server/storage/completion_poster.h"
@@ -102,9 +103,6 @@ class Store : public StoreReader {
   /// The store must outlive the reader.
   [[nodiscard]] virtual std::unique_ptr<StoreReader> open_reader(CompletionPoster poster) = 0;
 
-  /// Fills the caches and filters as lookups of `keys` would.
-  virtual void prefetch_keys(ShardId shard, std::vector<std::string> keys, Action on_done) = 0;
-
   /// Durably applies the changes, each shard's atomically with its position. At most one is in flight.
   virtual void write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) = 0;
 
@@ -122,6 +120,10 @@ class Store : public StoreReader {
   [[nodiscard]] virtual bool has_deferred_damage() const = 0;
   /// Ends the process as any other damage does. has_deferred_damage must hold.
   virtual void report_deferred_damage() = 0;
+
+  /// Returns the mean duration of the disk reads of `get` and `scan`, of all readers, since the previous
+  /// call, or the age of the oldest one in progress if that is greater.
+  [[nodiscard]] virtual Duration take_read_latency() = 0;
 
   /// Returns a recent measurement. A store without a disk has unlimited space.
   [[nodiscard]] virtual DiskSpace get_disk_space() const { return {}; }

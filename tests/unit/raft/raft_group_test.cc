@@ -22,7 +22,7 @@ class RaftGroupTest : public testing::Test, public RaftHost {
   void request_sync() override {}
   void call_when_synced(Action on_synced) override { sync_callbacks.push_back(std::move(on_synced)); }
   [[nodiscard]] Backlog get_backlog() const override { return Backlog::none; }
-  [[nodiscard]] bool is_disk_slow() const override { return false; }
+  [[nodiscard]] bool is_slow() const override { return false; }
   void on_commit(std::size_t /*byte_count*/) override {}
   void on_leadership_acquired() override { is_authority = true; }
   void on_leadership_lost() override { is_authority = false; }

@@ -215,6 +215,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
   void declare_lost(const std::vector<ServerId>& /*servers*/) override {
     counters.record("test.declared_lost");
   }
+  void set_demoted(bool /*is_demoted*/) override {}
   void request_membership_change(const MembershipChange& /*change*/) override {}
   void start_maintenance(const MaintenanceCall& /*call*/,
                          std::move_only_function<void(MaintenanceResult)> /*on_reply*/) override {}

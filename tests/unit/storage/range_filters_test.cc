@@ -136,16 +136,6 @@ TEST_F(RangeFiltersTest, InstalledSnapshotDropsTheFilter) {
   expect_no_absent_key(pairs);
 }
 
-TEST_F(RangeFiltersTest, PrefetchOfAbsentKeysBuildsTheFilter) {
-  const Pairs pairs = store_pairs("stored", 100);
-  std::vector<std::string> keys;
-  for (const auto& [key, value] : make_pairs(make_key("absent"), RangeFilters::min_absent_count))
-    keys.push_back(key);
-  wait_for_completion([&](Action on_done) { get_store().prefetch_keys(shard, keys, std::move(on_done)); });
-  wait_for_filter();
-  expect_no_absent_key(pairs);
-}
-
 TEST_F(RangeFiltersTest, ReadersOnOtherThreadsFindEveryCheckpointedKey) {
   std::atomic<int> checkpoint_count = 0;
   const auto read_keys = [&](const std::stop_token& stop_token, ShardId read_shard,

@@ -251,7 +251,7 @@ Duration RaftGroup::get_preference_delay() const {
   const auto voter_count = static_cast<Duration::rep>(state_.configuration.voters.size());
   const auto index = get_candidate_index();
   return (promise / 2 / std::max<Duration::rep>(voter_count, 4) * index) +
-         (context_.host.is_disk_slow() ? promise / 2 : Duration{});
+         (context_.host.is_slow() ? promise / 2 : Duration{});
 }
 
 Duration RaftGroup::draw_retry_delay() {

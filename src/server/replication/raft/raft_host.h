@@ -34,7 +34,8 @@ class RaftHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   virtual void call_when_synced(Action on_synced) = 0;
 
   [[nodiscard]] virtual Backlog get_backlog() const = 0;
-  [[nodiscard]] virtual bool is_disk_slow() const = 0;
+  /// Returns whether the other voters should precede this one as candidates.
+  [[nodiscard]] virtual bool is_slow() const = 0;
 
   /// The commit index advanced over entries of `byte_count` bytes.
   virtual void on_commit(std::size_t byte_count) = 0;

@@ -24,6 +24,7 @@ constexpr auto named_counters = std::to_array<NamedCounter>({
     {"replication.leadership_acquired", "leaderships_acquired", "Times that this server became a leader."},
     {"replication.leadership_lost", "leaderships_lost", "Times that this server ceased to be a leader."},
     {"replication.snapshot_installed", "snapshots_installed", "Shards that this server received whole."},
+    {"health.degraded", "degradations", "Times that its peers found this server slow."},
 });
 
 void write_operations(ExpositionWriter& writer, const CallMetrics& calls) {
@@ -69,6 +70,13 @@ void write_leadership(ExpositionWriter& writer, const NodeMetrics& metrics) {
                      metrics.replication.leaderless_shard_count);
   writer.write_gauge("fieldlock_awaited_servers", "Silent servers that a recovery election waits for.",
                      status.awaited_servers.size());
+  writer.begin_family("fieldlock_degraded", "gauge",
+                      "1 while this server hands its shards and sessions to other servers.");
+  if (status.degradation == Degradation::none) {
+    writer.write_sample({}, 0);
+  } else {
+    writer.write_sample(fmt::format(R"(cause="{}")", get_degradation_name(status.degradation)), 1);
+  }
   writer.begin_family("fieldlock_failed_links", "gauge",
                       "1 for each peer that is reached only through other servers.");
   if (status.detoured_servers.empty()) writer.write_sample({}, 0);
@@ -86,6 +94,13 @@ void write_replication(ExpositionWriter& writer, const NodeMetrics& metrics) {
   writer.write_histogram({}, commits == metrics.histograms.end() ? LatencyHistogram{} : commits->second);
   writer.write_gauge("fieldlock_journal_sync_age_seconds", "Age of the journal sync in flight.",
                      convert_to_seconds(metrics.replication.sync_age));
+  writer.write_gauge("fieldlock_disk_read_latency_seconds",
+                     "Mean duration of the store's recent disk reads, or the age of the oldest in progress.",
+                     convert_to_seconds(metrics.replication.read_latency));
+  writer.begin_family("fieldlock_peer_round_trip_seconds", "gauge", "Mean round trip of the last 5 s.");
+  for (const auto& [server, round_trip] : metrics.replication.round_trips)
+    writer.write_sample(fmt::format(R"(peer="{}")", std::to_underlying(server)),
+                        convert_to_seconds(round_trip));
   writer.write_gauge("fieldlock_checkpoint_backlog_bytes", "Committed changes that the store lacks.",
                      metrics.replication.uncheckpointed_bytes);
   writer.begin_family("fieldlock_follower_lag_entries", "gauge",
@@ -131,6 +146,8 @@ std::string explain_unreadiness(const NodeMetrics& metrics) {
   if (metrics.replication.sync_age > max_participation_lag)
     return fmt::format("a sync of the journal has not finished for {} s", metrics.replication.sync_age / 1s);
   if (!metrics.status.is_up) return "the server is catching up";
+  if (metrics.status.degradation != Degradation::none)
+    return fmt::format("the server is degraded: {}", get_degradation_name(metrics.status.degradation));
   const std::uint32_t count = metrics.replication.leaderless_shard_count;
   return count == 0 ? "" : fmt::format("{} shards of this server have no leader", count);
 }

@@ -34,6 +34,10 @@ void LoopAdministration::declare_lost(const std::vector<ServerId>& servers) {
   mesh_.post(peer_loop, [this, servers] { server_.declare_lost(servers); });
 }
 
+void LoopAdministration::set_demoted(bool is_demoted) {
+  mesh_.post(peer_loop, [this, is_demoted] { server_.set_demoted(is_demoted); });
+}
+
 void LoopAdministration::request_membership_change(const MembershipChange& change) {
   mesh_.post(peer_loop, [this, change] { server_.request_membership_change(change); });
 }

@@ -15,6 +15,7 @@ class LoopAdministration final : public Administration {
   void collect_status(std::move_only_function<void(StatusResult)> on_reply) override;
   [[nodiscard]] bool is_hot_leader(ServerId server) const override;
   void declare_lost(const std::vector<ServerId>& servers) override;
+  void set_demoted(bool is_demoted) override;
   void request_membership_change(const MembershipChange& change) override;
   void start_maintenance(const MaintenanceCall& call,
                          std::move_only_function<void(MaintenanceResult)> on_reply) override;

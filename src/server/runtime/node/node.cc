@@ -107,11 +107,6 @@ class Node::Components : public LeadershipListener, public Administration, priva
 
   void on_progress(ShardId shard) override { authorities.handle_progress(shard); }
 
-  [[nodiscard]] std::optional<Duration> find_shard_loop_delay(ShardId shard) const override {
-    const LoopId loop = mesh.get_layout().get_shard_loop(shard);
-    return loop == peer_loop ? std::nullopt : std::optional{mesh.get_sibling(loop).get_loop_delay()};
-  }
-
   void on_membership_fetched(const Membership& membership) override {
     loops.front().get_sessions().enforce_revocations(membership.revoked_certificates);
     for (std::size_t index = 1; index < loops.size(); ++index) {
@@ -151,6 +146,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
     status.led_shard_count = counts.led_count;
     status.preferred_shard_count = counts.preferred_count;
     status.detoured_servers = detours.list_detoured_servers();
+    status.degradation = mesh.get_degradation(options.server);
     return status;
   }
 
@@ -192,6 +188,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
 
   void declare_lost(const std::vector<ServerId>& servers) override { replicator.declare_lost(servers); }
 
+  void set_demoted(bool is_demoted) override { replicator.set_demoted(is_demoted); }
   void request_membership_change(const MembershipChange& change) override {
     replicator.request_membership_change(change);
   }
