@@ -32,7 +32,7 @@ void ServerProcess::start() {
   get_world().trace("{} starts with {} session loops and {} shard loops", describe(),
                     options_.loops.session_loop_count, options_.loops.shard_loop_count);
   Scheduler& scheduler = start_loop();
-  is_crash_requested_ = is_output_dropped_ = false;
+  is_crash_requested_ = is_output_dropped_ = is_stopping_ = false;
   sent_traffic_ = {};
   journal_monitor_.emplace(disk_);
   journal_.emplace(scheduler, disk_, get_random().draw_seed(), disk_options_);
@@ -84,6 +84,11 @@ void ServerProcess::set_content_store(MemoryBucket& bucket) {
   bucket_ = &bucket;
   if (!options_.store_location)
     options_.store_location = StoreLocation{.endpoints = {"store:9000"}, .bucket = "contents"};
+}
+
+void ServerProcess::stop() {
+  if (!is_running() || std::exchange(is_stopping_, true)) return;
+  deliver([this] { node_->prepare_stop([this] { request_crash(/*is_output_sent=*/true); }); });
 }
 
 void ServerProcess::request_crash(bool is_output_sent) {

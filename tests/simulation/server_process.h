@@ -45,6 +45,8 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   void start();
   /// With `is_power_loss`, clients see no closed connection.
   void crash(bool is_power_loss);
+  /// Hands over and then exits, as fieldlockd does after SIGTERM.
+  void stop();
   /// Crashes at the end of the current step, for use inside a ProbeObserver. The step may still send frames.
   void request_crash(bool is_output_sent);
   void stall_disk(Duration duration);
@@ -125,6 +127,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   bool is_second_process_ = false;
   ProbeObserver probe_observer_;
   bool is_crash_requested_ = false;
+  bool is_stopping_ = false;
   bool is_output_dropped_ = false;
   std::set<ConnectionId> accepted_connections_;
   std::set<ConnectionId> closed_connections_;

@@ -48,6 +48,10 @@ struct ServerLeaseRenewal {
   TimePoint sent_time;
 };
 
+/// Holder to authority, before its process stops. Neither the holder nor any of its clients uses a key of the
+/// shard, and it adopts no further lease.
+struct ServerLeaseRelease {};
+
 /// Authority to holder; repeated with the same id until completed. The holder revokes `key` from its clients
 /// and grants it no more. It acknowledges receipt at once, and completion when no client can use the key; one
 /// acknowledgement may do both. It does so for unknown keys too.
@@ -93,7 +97,7 @@ struct HolderMessage {
 struct IssuerMessage {
   ShardId shard{};
   Term term{};
-  std::variant<Reassertion, ServerLeaseRenewal, RecallAcknowledgement> body;
+  std::variant<Reassertion, ServerLeaseRenewal, RecallAcknowledgement, ServerLeaseRelease> body;
 };
 
 }  // namespace fieldlock

@@ -200,8 +200,14 @@ void HealthMonitor::set_demoted(bool is_demoted) {
   publish_degradation();
 }
 
+void HealthMonitor::begin_stop() {
+  is_stopping_ = true;
+  publish_degradation();
+}
+
 void HealthMonitor::publish_degradation() {
   environment_.degradation = is_demoted_ ? Degradation::demoted : slowness_;
+  if (is_stopping_) environment_.degradation = Degradation::stopping;
   environment_.context.mesh.set_degradation(self_, environment_.degradation);
 }
 

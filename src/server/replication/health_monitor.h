@@ -43,6 +43,7 @@ class HealthMonitor {
   [[nodiscard]] HealthReport make_report(ServerId receiver);
 
   void set_demoted(bool is_demoted);
+  void begin_stop();
   void add_metrics(ReplicationMetrics& metrics) const;
 
  private:
@@ -87,6 +88,7 @@ class HealthMonitor {
   Degradation slowness_ = Degradation::none;  ///< It lasts through the probation.
   bool is_awaiting_degradation_ = false;
   bool is_demoted_ = false;
+  bool is_stopping_ = false;
   Duration probation_{};
   TimePoint slow_time_ = TimePoint::min();  ///< When this server was last both degraded and found slow.
 };

@@ -188,6 +188,21 @@ class Replicator::Components {
     }
   }
 
+  void begin_stop() {
+    health_.begin_stop();
+    tick();
+  }
+
+  [[nodiscard]] bool has_transferable_group() const {
+    const auto can_lead = [&](ServerId voter) {
+      return voter != self_ && peers_.find_sync_duration(voter).has_value();
+    };
+    return std::ranges::any_of(replicas_, [&](const auto& replica) {
+      return replica->get_group().find_leader_role() != nullptr &&
+             std::ranges::any_of(replica->get_state().configuration.voters, can_lead);
+    });
+  }
+
   void set_demoted(bool is_demoted) { health_.set_demoted(is_demoted); }
 
   void request_membership_change(const MembershipChange& change) {
@@ -557,6 +572,10 @@ void Replicator::probe_journal() { components_->probe_journal(); }
 std::vector<ServerId> Replicator::get_awaited_servers() const { return components_->get_awaited_servers(); }
 
 void Replicator::declare_lost(const std::vector<ServerId>& servers) { components_->declare_lost(servers); }
+
+void Replicator::begin_stop() { components_->begin_stop(); }
+
+bool Replicator::has_transferable_group() const { return components_->has_transferable_group(); }
 
 void Replicator::set_demoted(bool is_demoted) { components_->set_demoted(is_demoted); }
 

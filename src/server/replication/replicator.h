@@ -77,6 +77,11 @@ class Replicator {
   /// Lets the pending recovery elections of this server's shards proceed without those of `servers` that are
   /// silent. A server that is heard again counts again.
   void declare_lost(const std::vector<ServerId>& servers);
+  /// Makes this server Degradation::stopping for good, and starts to transfer its shards.
+  void begin_stop();
+  /// Returns whether this server leads a group that another voter could lead.
+  [[nodiscard]] bool has_transferable_group() const;
+
   /// See DemoteCall.
   void set_demoted(bool is_demoted);
 

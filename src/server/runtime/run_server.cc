@@ -44,7 +44,8 @@ std::jthread start_reload_thread(Action on_reload) {
   }};
 }
 
-/// Stops a loop on SIGTERM or SIGINT. Threads that start later inherit its signal mask.
+/// Stops a loop on SIGTERM or SIGINT: after a handover, or at once at the second signal. Threads that start
+/// later inherit its signal mask.
 class SignalWatcher final : public Watcher {
  public:
   explicit SignalWatcher(EventLoop& loop) : loop_(loop) {
@@ -53,14 +54,25 @@ class SignalWatcher final : public Watcher {
     check(loop.add_watcher(descriptor_.get(), EPOLLIN, *this), "epoll accepts a signalfd");
   }
 
+  /// Precedes EventLoop::run.
+  void set_host(NodeHost& host) { host_ = &host; }
+
   void deliver_input() override {
+    // Above the timeouts of the handover, which does not end while a loop is stalled.
+    constexpr Duration stop_timeout = 4s;
     signalfd_siginfo signal{};
-    if (read(descriptor_.get(), &signal, sizeof(signal)) == sizeof(signal)) loop_.stop();
+    if (read(descriptor_.get(), &signal, sizeof(signal)) != sizeof(signal)) return;
+    if (stop_timer_.is_pending()) return loop_.stop();
+    log_info("handing over shards and sessions");
+    stop_timer_ = {loop_.get_scheduler(), stop_timeout, [this] { loop_.stop(); }};
+    host_->prepare_stop([this] { loop_.stop(); });
   }
 
  private:
   EventLoop& loop_;
   Descriptor descriptor_;
+  NodeHost* host_ = nullptr;
+  Timer stop_timer_;
 };
 
 OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
@@ -124,6 +136,7 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
                                           std::bind_front(&NodeHost::collect_metrics, &host),
                                           host.list_loop_clocks())
               : nullptr;
+  signal_watcher->set_host(host);
   use_prefaulted_heap();
   place_thread(ThreadRole::event_loop);
   loop.run();

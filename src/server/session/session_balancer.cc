@@ -29,6 +29,7 @@ constexpr Duration min_round_trip_excess = 750us;
 constexpr Duration max_delay_age = 200ms;
 /// For a session that declined, or could not reach its target.
 constexpr Duration redirect_retry_delay = 1s;
+constexpr Duration stopping_redirect_retry_delay = 100ms;
 
 }  // namespace
 
@@ -103,10 +104,25 @@ void SessionBalancer::update_mean_delays() {
   }
 }
 
+bool SessionBalancer::redirect_all_sessions() {
+  start_period();
+  if (targets_.empty()) return false;
+  std::vector<ConnectionId> connections;
+  for (const auto& [connection, session] : sessions_.get_all()) {
+    if (session.client && !session.is_closed) connections.push_back(connection);
+  }
+  std::ranges::sort(connections);
+  for (const ConnectionId connection : connections) redirect_session(*sessions_.find(connection));
+  return !connections.empty();
+}
+
 void SessionBalancer::redirect_session(Session& session) {
   const TimePoint now = context_.scheduler.get_time();
-  if (now < session.start_time + options_.min_session_age || now < session.next_redirect_time) return;
-  session.next_redirect_time = now + redirect_retry_delay;
+  const bool is_stopping = get_own_degradation() == Degradation::stopping;
+  if (now < session.next_redirect_time ||
+      (now < session.start_time + options_.min_session_age && !is_stopping))
+    return;
+  session.next_redirect_time = now + (is_stopping ? stopping_redirect_retry_delay : redirect_retry_delay);
   --remaining_redirect_count_;
   context_.counters.record("session.redirected");
   sessions_.send(session, Redirect{targets_[context_.random() % targets_.size()], get_own_degradation()});

@@ -35,6 +35,8 @@ class SessionBalancer {
   void record_renewal(Session& session) {
     if (get_own_degradation() != Degradation::none) record_call(session);
   }
+  /// Redirects every open session of this degraded server. Returns false if there is none, or no target.
+  bool redirect_all_sessions();
 
  private:
   [[nodiscard]] Degradation get_own_degradation() const {

@@ -87,6 +87,8 @@ class SessionServer::Components {
     if (!writers_.try_handle(message)) holder_.receive(sender, message);
   }
 
+  SessionBalancer& get_balancer() { return balancer_; }
+  GrantHolder& get_holder() { return holder_; }
   Reader& get_reader() { return reader_; }
   SessionInspector& get_inspector() { return inspector_; }
 
@@ -292,6 +294,10 @@ void SessionServer::handle_membership_change() { components_->handle_membership_
 void SessionServer::receive(Peer sender, const HolderMessage& message) {
   components_->receive(sender, message);
 }
+
+bool SessionServer::redirect_all_sessions() { return components_->get_balancer().redirect_all_sessions(); }
+
+void SessionServer::release_leases() { components_->get_holder().release_leases(); }
 
 void SessionServer::flush() { components_->flush(); }
 

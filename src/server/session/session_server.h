@@ -74,6 +74,11 @@ class SessionServer {
   /// tells the others the addresses of added servers.
   void handle_membership_change();
 
+  /// See SessionBalancer::redirect_all_sessions.
+  bool redirect_all_sessions();
+  /// See GrantHolder::release_leases.
+  void release_leases();
+
   /// Also tells the router that `sender` leads the shard.
   void receive(Peer sender, const HolderMessage& message);
 

@@ -104,7 +104,7 @@ void GrantHolder::handle_recall(Peer sender, const HolderMessage& message) {
 
 bool GrantHolder::adopt_lease(ShardId shard, const ServerLease& lease) {
   ShardLease& state = shards_[std::to_underlying(shard)];
-  if (lease.term < state.term) return false;
+  if (lease.term < state.term || is_releasing_leases_) return false;
   const bool is_same_term = lease.term == state.lease_term;
   const bool is_extension = is_same_term && lease.epoch == state.lease_epoch;
   if (!is_extension) recalls_.drain();
@@ -199,6 +199,21 @@ void GrantHolder::renew_leases() {
   }
   cache_.sweep();
   schedule_renewal();
+}
+
+void GrantHolder::release_leases() {
+  is_releasing_leases_ = true;
+  recalls_.drain();
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const auto shard = static_cast<ShardId>(index);
+    cache_.discard_set(shard);
+    std::vector<GrantKey> granted_keys;
+    cache_.append_keys(shard, granted_keys);
+    if (shards_[index].lease_term == Term{} || !granted_keys.empty() || leases_.has_revocations(shard))
+      continue;
+    context_.mesh.send(router_.get_leader(shard), Channel::issuer,
+                       IssuerMessage{shard, shards_[index].term, ServerLeaseRelease{}});
+  }
 }
 
 void GrantHolder::schedule_renewal() {

@@ -33,6 +33,10 @@ class GrantHolder {
 
   void receive(Peer sender, const HolderMessage& message);
 
+  /// Discards all cached values, and accepts no more. Releases the lease of each shard whose grants no client
+  /// holds any longer, so that no write waits for this process after its exit. Call it repeatedly.
+  void release_leases();
+
   [[nodiscard]] ServerCache& get_cache() { return cache_; }
   [[nodiscard]] ClientLeases& get_client_leases() { return leases_; }
 
@@ -64,6 +68,7 @@ class GrantHolder {
   std::vector<ShardLease> shards_;
   RecallQueue recalls_;
   std::size_t leased_shard_count_ = 0;  ///< At the last renewal.
+  bool is_releasing_leases_ = false;
   Timer renewal_timer_;
 };
 

@@ -139,6 +139,14 @@ void HolderLeases::handle(Peer sender, const ServerLeaseRenewal& renewal) {
     send(sender, *lease, context_.cluster_map.get_renewal_deferral());
 }
 
+void HolderLeases::handle(Peer sender, const ServerLeaseRelease& /*release*/) {
+  const auto id = holder_ids_.find(sender);
+  if (id == holder_ids_.end()) return;
+  context_.counters.record("recall.lease_released");
+  holders_.at(id->second).expiry = TimePoint::min();
+  check_holders();
+}
+
 void HolderLeases::handle(Peer sender, const RecallAcknowledgement& acknowledgement) {
   const auto id = holder_ids_.find(sender);
   if (id == holder_ids_.end()) return;

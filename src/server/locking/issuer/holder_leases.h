@@ -74,6 +74,7 @@ class HolderLeases {
   Holder& add_holder(Peer peer);
   void handle(Peer sender, const Reassertion& reassertion);
   void handle(Peer sender, const ServerLeaseRenewal& renewal);
+  void handle(Peer sender, const ServerLeaseRelease& release);
   void handle(Peer sender, const RecallAcknowledgement& acknowledgement);
   void send(Peer peer, decltype(HolderMessage::body) body, Duration max_delay = {});
   /// Ends the recovery if it can, and otherwise announces again to the servers that have not answered.

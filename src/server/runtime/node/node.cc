@@ -5,6 +5,7 @@
 #include "server/maintenance/maintenance_service.h"
 #include "server/mesh/loop_calls.h"
 #include "server/runtime/node/authority_dispatcher.h"
+#include "server/runtime/node/handover.h"
 #include "server/runtime/node/loop_watchdog.h"
 #include "server/runtime/node/server_loop.h"
 
@@ -177,6 +178,11 @@ class Node::Components : public LeadershipListener, public Administration, priva
     on_metrics(co_await inspector.gather_metrics(std::move(status)));
   }
 
+  Task<> prepare_stop(Action on_ready) {
+    co_await hand_over_server(context, replicator, loops);
+    on_ready();
+  }
+
   void collect_status(std::move_only_function<void(StatusResult)> on_reply) override {
     replicator.probe_journal();
     if (!watchdog.has_stalled_loop()) reports.spawn(report_status(std::move(on_reply)));
@@ -320,6 +326,10 @@ const ClusterMap& Node::get_cluster_map() const { return components_->options.cl
 
 void Node::request_membership_change(const MembershipChange& change) {
   components_->request_membership_change(change);
+}
+
+void Node::prepare_stop(Action on_ready) {
+  components_->reports.spawn(components_->prepare_stop(std::move(on_ready)));
 }
 
 bool Node::is_quiescent() const {

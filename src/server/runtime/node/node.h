@@ -93,6 +93,9 @@ class Node {
   [[nodiscard]] const ClusterMap& get_cluster_map() const;
   /// See Replicator::request_membership_change.
   void request_membership_change(const MembershipChange& change);
+  /// See hand_over_server. Call it at most once. The host may stop the server without waiting for `on_ready`.
+  void prepare_stop(Action on_ready);
+
   /// Returns whether the shards that this server leads have no transaction, held lock or unreported total.
   /// No loop may run during the call.
   [[nodiscard]] bool is_quiescent() const;
