@@ -57,6 +57,16 @@ FaultInjector::FaultInjector(World& world, std::uint64_t seed, FaultTargets targ
     faults_.push_back({"disk_replacement", 15, &FaultInjector::replace_disk});
     weights_.push_back(faults_.back().weight);
   }
+  if (targets_.has_gray_failures) {
+    for (const Fault& fault : {Fault{"pause_cycle", 10, &FaultInjector::cycle_pauses},
+                               Fault{"slow_reads", 10, &FaultInjector::delay_reads},
+                               Fault{"slow_links", 15, &FaultInjector::slow_down_links},
+                               Fault{"planned_restart", 30, &FaultInjector::restart_server}}) {
+      faults_.push_back(fault);
+      weights_.push_back(fault.weight);
+    }
+    mean_interval_ = std::min<Duration>(mean_interval_, 800ms);
+  }
   const LoopOptions loops = draw_loop_options(random_);
   for (ServerProcess* server : targets_.servers) {
     server->set_loop_options(loops);
@@ -79,6 +89,7 @@ void FaultInjector::heal() {
   for (ServerProcess* server : targets_.servers) {
     server->resume();
     server->set_cpu_cost({});
+    if (targets_.has_gray_failures) server->set_read_delay({});
     server->stall_disk(0s);
     server->start();
   }
@@ -281,6 +292,41 @@ void FaultInjector::slow_down_server() {
                cost.per_iteration / 1ms, duration / 1ms);
   server.set_cpu_cost(cost);
   world_.schedule(duration, [&server] { server.set_cpu_cost({}); });
+}
+
+void FaultInjector::cycle_pauses() {
+  ServerProcess& server = draw_server();
+  const Duration period = random_.draw_duration(50ms, 400ms);
+  for (Duration delay = random_.draw_duration(1s, 8s); delay > 0s; delay -= period) {
+    world_.schedule(delay, [this, &server, period] {
+      if (is_active_) server.pause(period * 9 / 10);
+    });
+  }
+}
+
+void FaultInjector::delay_reads() { draw_server().set_read_delay(random_.pick<Duration>({20ms, 200ms, 1h})); }
+
+void FaultInjector::slow_down_links() {
+  const Network::Host host = get_host(draw_server().get_id());
+  const std::uint32_t percent = random_.pick({30U, 100U});
+  const SlowLink link{random_.pick<Duration>({0ms, 50ms}), random_.pick({0U, 5U})};
+  for (const ServerProcess* other : targets_.servers) {
+    if (random_.draw_percent(percent)) targets_.network.set_slow_link(host, get_host(other->get_id()), link);
+  }
+}
+
+void FaultInjector::restart_server() {
+  ServerProcess& server = draw_server();
+  server.stop();
+  start_after_stop(server);
+}
+
+void FaultInjector::start_after_stop(ServerProcess& server) {
+  world_.schedule(20ms, [this, &server] {
+    if (server.is_stopping()) return start_after_stop(server);
+    backups_[server.get_id()] = server.get_disk();
+    restart_later(server);
+  });
 }
 
 void FaultInjector::stall_disk() {

@@ -13,6 +13,7 @@ struct FaultTargets {
   std::uint32_t failure_tolerance = 0;
   bool has_mixed_images = false;  ///< See SimulationOptions.
   bool has_second_processes = false;
+  bool has_gray_failures = false;
 };
 
 /// Injects a mix of faults that the seed selects, within the assumptions of the promises.
@@ -57,6 +58,12 @@ class FaultInjector {
   void pause_loop();
   void change_loop_counts();
   void slow_down_server();
+  void cycle_pauses();
+  void delay_reads();
+  void slow_down_links();
+  /// Stops a server as SIGTERM does, and keeps an image of its disk for replace_disk.
+  void restart_server();
+  void start_after_stop(ServerProcess& server);
   void stall_disk();
   void step_wall_clock();
   void partition_servers();

@@ -40,6 +40,7 @@ void ServerProcess::start() {
   options_.random_seed = get_random().draw_seed();
   options_.authority.draw_secret = [] { return std::uint64_t{1}; };
   membership_store_.emplace(scheduler, disk_, options_.random_seed, disk_options_);
+  spill_files_.emplace(scheduler, options_.random_seed, disk_options_);
   NodeOptions options = options_;
   options.cluster_map = recover_cluster_map(options_.cluster_map, disk_);
   std::vector<LoopHost> hosts;
@@ -49,9 +50,9 @@ void ServerProcess::start() {
     if (bucket_ != nullptr)
       hosts.back().object_store = &object_stores_.emplace_back(hosts.back().scheduler, *bucket_);
   }
-  node_.emplace(
-      options, hosts,
-      Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store(), &*membership_store_});
+  node_.emplace(options, hosts,
+                Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store(),
+                        &*membership_store_, false, std::nullopt, &*spill_files_});
   loop_work_.clear();
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     Counters& counters = node_->get_counters(static_cast<LoopId>(index));
@@ -72,6 +73,7 @@ void ServerProcess::crash(bool is_power_loss) {
   max_request_epoch_ = get_max_request_epoch();
   node_.reset();
   object_stores_.clear();
+  spill_files_.reset();
   membership_store_.reset();
   store_.reset();
   journal_.reset();

@@ -7,6 +7,7 @@
 #include "support/memory_object_store.h"
 #include "support/simulated_journal.h"
 #include "support/simulated_membership.h"
+#include "support/simulated_spill_files.h"
 #include "support/simulated_store.h"
 
 namespace fieldlock::simulation {
@@ -85,11 +86,14 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
     return node_ ? node_->get_cluster_map() : options_.cluster_map;
   }
   /// Returns whether it runs and is confirmed in all its shards.
-  [[nodiscard]] bool is_up() { return is_running() && node_->is_confirmed() && !node_->has_stalled_loop(); }
+  [[nodiscard]] bool is_up() {
+    return is_running() && !is_stopping_ && node_->is_confirmed() && !node_->has_stalled_loop();
+  }
   /// See JournalMonitor.
   [[nodiscard]] bool has_unrecoverable_entries() const {
     return journal_monitor_ && journal_monitor_->has_unrecoverable_entries();
   }
+  [[nodiscard]] bool is_stopping() const { return is_running() && is_stopping_; }
   [[nodiscard]] bool is_quiescent() const { return is_running() && node_->is_quiescent(); }
   [[nodiscard]] StatusResult get_status() { return is_running() ? node_->get_status() : StatusResult{}; }
   [[nodiscard]] std::uint32_t get_led_shard_count() {
@@ -145,6 +149,7 @@ class ServerProcess final : public Process, public ServerEndpoint, private Trans
   std::optional<SimulatedMembershipStore> membership_store_;
   MemoryBucket* bucket_ = nullptr;
   std::deque<MemoryObjectStore> object_stores_;  ///< By LoopId.
+  std::optional<SimulatedSpillFiles> spill_files_;
   std::optional<Node> node_;
 };
 

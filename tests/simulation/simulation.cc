@@ -48,6 +48,8 @@ class Simulation {
       Random limit_random{options.seed + (std::uint64_t{1} << 63U)};
       configuration_.node.authority.results = draw_small_result_limits(limit_random);
     }
+    // The other seeds need a snapshot for each follower that lags behind the log in memory.
+    if (options.variant != Variant::gray_failures) configuration_.node.replication.retained_log_percent = 0;
     const ClusterMap& map = configuration_.node.cluster_map;
     if (options.variant == Variant::stopped_servers && configuration_.spare_server_count == 0)
       configuration_.spare_server_count = random_.draw_between(1, 3);
@@ -71,10 +73,11 @@ class Simulation {
                                 options.variant != Variant::single_user;
     file_locks_.emplace(world_, lock_random.draw_seed(),
                         has_file_locks ? get_pointers(clients_) : std::vector<ClientProcess*>{});
-    injector_.emplace(world_, random_.draw_seed(),
-                      FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
-                                   map.failure_tolerance, options.has_mixed_images,
-                                   options.variant == Variant::second_process});
+    injector_.emplace(
+        world_, random_.draw_seed(),
+        FaultTargets{network_, *workload_, get_pointers(servers_), get_pointers(clients_),
+                     map.failure_tolerance, options.has_mixed_images,
+                     options.variant == Variant::second_process, options.variant == Variant::gray_failures});
     changer_.emplace(world_, random_.draw_seed(), get_pointers(servers_), map.failure_tolerance);
   }
 

@@ -94,6 +94,13 @@ TEST(Simulation, PromisesHoldWithMixedImages) {
   expect_counters(result, {"fault.disk_images_mixed", "fault.stale_journal_entries"});
 }
 
+TEST(Simulation, PromisesHoldUnderGrayFailures) {
+  const CampaignResult result = run_seeds(5001, 5080, {.variant = Variant::gray_failures});
+  expect_no_failure(result);
+  expect_counters(result, {"fault.pause_cycle", "fault.slow_reads", "fault.slow_links", "health.degraded",
+                           "health.recovered", "recall.lease_released", "raft.retained_entries_sent"});
+}
+
 TEST(Simulation, PromisesHoldInEachVariant) {
   const auto expect_success = [](Variant variant, std::uint64_t seed_count,
                                  std::initializer_list<std::string_view> counters) {

@@ -33,6 +33,8 @@ content_retention_ms = {}
 cache_mib = {}
 row_cache_mib = {}
 checkpoint_mib = {}
+# The share of the disk's spare space for log entries that another server has missed. Beyond it, that server copies whole shards.
+retained_log_percent = {}
 # Threads that serve clients, and that run the shards that the server leads. With 0, the main thread does that
 # work. Without a key, the count follows the host's cores.
 {}
@@ -137,6 +139,8 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.cache_mib = reader.read_integer("cache_mib", 8, max_cache_mib, config.cache_mib);
   config.row_cache_mib = reader.read_integer("row_cache_mib", 8, max_cache_mib, config.row_cache_mib);
   config.checkpoint_mib = reader.read_integer("checkpoint_mib", 4, 1024, config.checkpoint_mib);
+  config.retained_log_percent =
+      reader.read_integer("retained_log_percent", 0, 90, config.retained_log_percent);
   config.session_loop_count = read_loop_count(reader, "session_loops");
   config.shard_loop_count = read_loop_count(reader, "shard_loops");
   if (reader.has_key("loop_cpus")) config.loop_cpus = read_cpu_list(reader, "loop_cpus");
@@ -162,7 +166,7 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
       format_address(config.client_listen_address), format_address(config.peer_listen_address),
       format_metrics_line(config.metrics_listen_address), config.slow_operation_ms,
       config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
-      format_loop_count_line("session_loops", config.session_loop_count),
+      config.retained_log_percent, format_loop_count_line("session_loops", config.session_loop_count),
       format_loop_count_line("shard_loops", config.shard_loop_count), format_loop_cpus_line(config.loop_cpus),
       config.uses_realtime_threads, config.slow_server_ms, format_toml_addresses(config.peer_addresses),
       format_toml_string(config.cluster_id), map.server_count, map.shard_count, map.failure_tolerance,

@@ -29,6 +29,7 @@ struct ServerConfig {
   std::uint32_t cache_mib = 256;
   std::uint32_t row_cache_mib = 128;
   std::uint32_t checkpoint_mib = 48;
+  std::uint32_t retained_log_percent = 25;
   /// Without a value, the count follows the host's cores.
   std::optional<std::uint32_t> session_loop_count;
   std::optional<std::uint32_t> shard_loop_count;

@@ -54,8 +54,10 @@ bool has_recovering_follower(const ShardReplica& replica) {
          });
 }
 
-/// Shortens only the longest logs, so that a hot shard does not force snapshots of the quiet ones.
-void limit_retained_bytes(const std::vector<ShardReplica*>& replicas, std::size_t max_total_bytes) {
+/// Moves entries to `retained_log`. It shortens only the longest logs, so that a hot shard does not force
+/// snapshots of the quiet ones.
+void limit_retained_bytes(const std::vector<ShardReplica*>& replicas, std::size_t max_total_bytes,
+                          RetainedLog& retained_log) {
   std::size_t max_log_bytes = max_total_bytes;
   const auto get_total_bytes = [&] {
     std::size_t total_bytes = 0;
@@ -68,6 +70,7 @@ void limit_retained_bytes(const std::vector<ShardReplica*>& replicas, std::size_
     const RaftLog& log = replica->get_state().log;
     LogIndex index = log.get_base().index;
     while (log.get_byte_count(index, replica->get_checkpoint_index()) > max_log_bytes) ++index;
+    retained_log.retain_entries(replica->get_shard(), log, index);
     replica->get_group().compact_through(index);
   }
 }
@@ -186,12 +189,13 @@ void Checkpointer::compact_logs() {
   std::vector<ShardReplica*> recovery_replicas;
   std::vector<ShardReplica*> other_replicas;
   for (const auto& replica : replicas_) {
-    replica->get_group().compact_through(
-        std::min(replica->get_checkpoint_index(), replica->get_state().replicated_index));
+    const LogIndex index = std::min(replica->get_checkpoint_index(), replica->get_state().replicated_index);
+    environment_.retained_log.drop_through(replica->get_shard(), index);
+    replica->get_group().compact_through(index);
     (has_recovering_follower(*replica) ? recovery_replicas : other_replicas).push_back(replica.get());
   }
-  limit_retained_bytes(recovery_replicas, environment_.options.recovery_log_bytes);
-  limit_retained_bytes(other_replicas, environment_.options.retained_log_bytes);
+  limit_retained_bytes(recovery_replicas, environment_.options.recovery_log_bytes, environment_.retained_log);
+  limit_retained_bytes(other_replicas, environment_.options.retained_log_bytes, environment_.retained_log);
 }
 
 void Checkpointer::call_when_idle(Action action) {

@@ -15,6 +15,7 @@ struct ReplicationMetrics {
   std::map<ShardId, Duration> commit_ages;
   /// The committed entries of those shards that each follower is not known to hold.
   std::map<ServerId, LogIndex> follower_lags;
+  std::uint64_t retained_log_bytes = 0;      ///< On the disk.
   Duration read_latency{};                   ///< See Store::take_read_latency.
   std::map<ServerId, Duration> round_trips;  ///< To the peers that are heard.
 };

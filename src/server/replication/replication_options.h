@@ -23,12 +23,13 @@ struct ReplicationOptions {
   /// A checkpoint starts when the server's committed entries since the last one reach this size, or those
   /// of the shards that it leads a quarter of it.
   std::size_t checkpoint_bytes = std::size_t{48} << 20U;
-  /// Checkpointed entries stay in memory up to this total, so that a lagging follower needs no snapshot.
+  /// Checkpointed entries that some voter lacks stay in memory up to this total. Older ones go to the disk.
   std::size_t retained_log_bytes = std::size_t{128} << 20U;
   std::size_t snapshot_chunk_bytes = std::size_t{1} << 20U;
-  /// Replaces `retained_log_bytes` for the logs from which a follower is catching up. It must hold what those
-  /// shards commit while a snapshot is streamed.
+  /// Replaces `retained_log_bytes` for the logs from which a follower is catching up.
   std::size_t recovery_log_bytes = std::size_t{1} << 30U;
+  /// See RetainedLog.
+  std::uint32_t retained_log_percent = 25;
   /// A checkpoint also starts this long after the last one, if anything was committed.
   Duration checkpoint_interval = 10s;
   PipelineOptions pipeline;

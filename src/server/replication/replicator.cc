@@ -44,7 +44,9 @@ class Replicator::Components {
                      RaftTiming::from_lease(context.cluster_map.lease_duration),
                      listener,
                      SyncBatcher{context, storage.journal},
-                     FollowerRanking{max_server_count}},
+                     FollowerRanking{max_server_count},
+                     RetainedLog{storage.spill_files, context.counters, options.retained_log_percent,
+                                 options.pipeline.max_message_bytes}},
         replicas_by_shard_(context.cluster_map.shard_count + (storage.membership_store != nullptr ? 1 : 0)),
         peers_(context, environment_.timing, replicas_by_shard_.size()),
         status_peers_(context, peers_, environment_.timing),
@@ -133,6 +135,7 @@ class Replicator::Components {
     for (const auto& replica : replicas_)
       replica->add_metrics(metrics, find_leader(replica->get_shard()).has_value());
     health_.add_metrics(metrics);
+    metrics.retained_log_bytes = environment_.retained_log.get_byte_count();
     return metrics;
   }
 
@@ -362,6 +365,7 @@ class Replicator::Components {
 
   void update_disk_space() {
     environment_.disk_space = store_.get_disk_space();
+    environment_.retained_log.enforce_limit(environment_.disk_space);
     environment_.is_out_of_space = lacks_quorum_below(DiskState::low);
     environment_.is_space_critical = environment_.is_out_of_space && lacks_quorum_below(DiskState::critical);
   }

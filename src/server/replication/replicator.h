@@ -12,6 +12,7 @@
 #include "server/replication/replication_options.h"
 #include "server/replication/shard_log.h"
 #include "server/storage/journal.h"
+#include "server/storage/spill_files.h"
 #include "server/storage/store.h"
 
 namespace fieldlock {
@@ -31,6 +32,7 @@ struct Storage {
   bool is_rebuilding = false;
   /// If it is set, a rebuilding server has lost only these shards.
   std::optional<std::set<ShardId>> lost_shards;
+  SpillFiles* spill_files = nullptr;  ///< If it is null, entries are retained only in memory.
 };
 
 /// Runs all Raft groups of a server on its one journal: messages, syncs, checkpoints, trimming and snapshots.

@@ -92,6 +92,14 @@ void ShardReplica::write_vote(Term term, std::optional<ServerId> voted_for) {
   environment_.journal.append(VoteRecord{shard_, term, voted_for});
 }
 
+void ShardReplica::read_retained_entries(ServerId server, LogIndex index) {
+  environment_.retained_log.read_entries(
+      shard_, index, [this, server, index, term = get_term()](std::vector<LogEntry> entries) {
+        if (Leader* leader = group_.find_leader_role(); leader != nullptr && get_term() == term)
+          leader->send_retained_entries(server, index, std::move(entries));
+      });
+}
+
 void ShardReplica::on_leadership_acquired() {
   is_authority_ = true;
   environment_.has_leadership_changed = true;

@@ -8,6 +8,7 @@
 #include "server/replication/replication_messages.h"
 #include "server/replication/replication_metrics.h"
 #include "server/replication/replication_options.h"
+#include "server/replication/retained_log.h"
 #include "server/replication/return_backoff.h"
 #include "server/replication/shard_log.h"
 #include "server/replication/sync_batcher.h"
@@ -24,6 +25,7 @@ struct ReplicaEnvironment {
   LeadershipListener& listener;
   SyncBatcher journal;
   FollowerRanking ranking;
+  RetainedLog retained_log;
   std::vector<ShardReplica*> proposing_replicas;  ///< Those with entries that were not flushed.
   std::size_t uncheckpointed_bytes = 0;           ///< Of the committed entries of all shards.
   std::size_t led_bytes = 0;                    ///< Committed as a leader since the last checkpoint started.
@@ -105,6 +107,13 @@ class ShardReplica final : public ShardLog, private RaftHost {
   void call_when_synced(Action on_synced) override {
     environment_.journal.call_when_synced(std::move(on_synced));
   }
+  [[nodiscard]] std::optional<LogPosition> find_retained_base() const override {
+    return environment_.retained_log.find_base(shard_);
+  }
+  [[nodiscard]] LogPosition get_retained_position(LogIndex index) const override {
+    return environment_.retained_log.get_position(shard_, index);
+  }
+  void read_retained_entries(ServerId server, LogIndex index) override;
   [[nodiscard]] Backlog get_backlog() const override { return environment_.get_backlog(); }
   [[nodiscard]] bool is_slow() const override {
     return environment_.journal.is_slow() || environment_.degradation != Degradation::none;

@@ -123,6 +123,7 @@ void SnapshotReceiver::install(Transfer& transfer) {
   transfer.writer->install({transfer.position.index, transfer.position.term}, [this, &transfer] {
     environment_.context.counters.record("replication.snapshot_installed");
     transfer.replica->set_checkpoint_index(transfer.position.index);
+    environment_.retained_log.drop_shard(transfer.replica->get_shard());
     transfer.replica->get_group().finish_snapshot_installation(transfer.position);
     checkpointer_.recount_bytes();
     finish_transfer(transfer);

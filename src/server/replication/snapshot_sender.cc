@@ -27,8 +27,8 @@ std::optional<FollowerProgress::Phase> SnapshotSender::find_phase(ServerId serve
 bool SnapshotSender::is_needed(ServerId server, const Transfer& transfer) {
   const auto phase = find_phase(server, transfer);
   return phase && phase != FollowerProgress::Phase::streaming &&
-         (!transfer.reader ||
-          transfer.reader->get_position().index >= transfer.replica->get_state().log.get_base().index);
+         (!transfer.reader || transfer.reader->get_position().index >=
+                                  transfer.replica->get_group().find_leader_role()->get_oldest_index());
 }
 
 bool SnapshotSender::is_active(const Transfers::value_type& item) {

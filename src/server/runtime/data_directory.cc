@@ -29,6 +29,7 @@ constexpr const char* identity_name = "identity";
 constexpr const char* journal_name = "journal";
 constexpr const char* store_name = "store";
 constexpr const char* salvage_name = "salvage";
+constexpr const char* retained_log_name = "retained-log";
 constexpr const char* rebuilding_marker_name = "rebuilding";
 constexpr const char* replaced_marker_name = "replaced";
 constexpr std::string_view damaged_prefix = "damaged-";
@@ -175,6 +176,8 @@ std::optional<std::set<ShardId>> DataDirectory::read_lost_shards() const {
 OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poster,
                                                    bool is_first_start) const {
   remove_salvage_directory();
+  // It first frees the space of an earlier process's files.
+  auto spill_directory = std::make_unique<SpillDirectory>(path_ / retained_log_name, poster);
   auto storage = open_existing_files(poster, is_first_start);
   const auto is_damaged = [&] { return !storage && storage.error().error.kind == OpenError::Kind::damaged; };
   const auto is_damaged_in = [&](std::string_view name) {
@@ -215,6 +218,7 @@ OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poste
     storage = open_existing_files(poster, false);
   }
   if (!storage) return make_failure("cannot open {}: {}", path_.string(), storage.error().error.message);
+  storage->spill_directory = std::move(spill_directory);
   return std::move(*storage);
 }
 

@@ -9,6 +9,7 @@
 #include "common/net/descriptor.h"
 #include "server/storage/file_journal.h"
 #include "server/storage/rocks_store.h"
+#include "server/storage/spill_directory.h"
 
 namespace fieldlock {
 
@@ -18,6 +19,7 @@ struct OpenedStorage {
   bool is_rebuilding =
       false;  ///< The data was lost or moved away as damaged, and finish_rebuild has not followed.
   std::optional<std::set<ShardId>> lost_shards;  ///< Of a rebuilding server that has kept its other shards.
+  std::unique_ptr<SpillDirectory> spill_directory;
 };
 
 /// A server's `journal/` and `store/`, and the file `identity`, which is written once both exist. Each of the

@@ -58,6 +58,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
              .build_version = get_build_version(),
              .loops = loop_options,
              .replication = {.checkpoint_bytes = std::size_t{config.checkpoint_mib} << 20U,
+                             .retained_log_percent = config.retained_log_percent,
                              .pipeline = {.are_all_followers_eager = count_local_servers(config) == 1},
                              .health = {.slow_round_trip = config.slow_server_ms * 1ms}},
              .authority = {.max_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
@@ -72,7 +73,8 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
              .recovered_store = std::move(storage_.store.recovered),
              .membership_store = &membership_writer_,
              .is_rebuilding = storage_.is_rebuilding,
-             .lost_shards = storage_.lost_shards}),
+             .lost_shards = storage_.lost_shards,
+             .spill_files = storage_.spill_directory.get()}),
       acceptor_(std::move(sockets.client), transports_.front().clients, list_session_connections()) {
   Counters& counters = node_.get_counters(peer_loop);
   peer_traffic_ = {&counters.get("network.peer_frames_sent"), &counters.get("network.peer_bytes_sent")};

@@ -16,6 +16,8 @@ enum class DiskState : std::uint8_t {
 struct DiskSpace {
   DiskState state = DiskState::normal;
   std::uint64_t available_bytes = std::numeric_limits<std::uint64_t>::max();
+  /// What other files can take before the store must compact to keep the disk from becoming low.
+  std::uint64_t spare_bytes = std::uint64_t{1} << 40U;
 };
 
 }  // namespace fieldlock

@@ -92,6 +92,7 @@ void SpaceManager::measure_space() {
     usable_bytes += std::max(sum_table_bytes(database_.get_directory()), live_bytes) - live_bytes;
 
   available_bytes_ = space.available;
+  spare_bytes_ = lacks_inodes ? 0 : space.available - std::min(space.available, nearly_low_bytes);
   is_nearly_low_ = usable_bytes < nearly_low_bytes || lacks_inodes;
   has_room_to_compact_ = usable_bytes >= live_bytes + compaction_min_available_bytes;
   if (space.available < full_disk_available_bytes) {

@@ -21,7 +21,7 @@ class SpaceManager {
   SpaceManager(RocksDatabase& database, const RecoveredStore& positions, std::uint64_t margin_bytes,
                std::filesystem::path reserve_path);
 
-  [[nodiscard]] DiskSpace get_disk_space() const { return {state_, available_bytes_}; }
+  [[nodiscard]] DiskSpace get_disk_space() const { return {state_, available_bytes_, spare_bytes_}; }
 
   /// Notes that a snapshot has replaced a shard, whose old tables stay until a compaction.
   void record_replaced_shard() { ++replaced_shard_count_; }
@@ -50,6 +50,7 @@ class SpaceManager {
   std::filesystem::path reserve_path_;
   std::atomic<DiskState> state_ = DiskState::normal;
   std::atomic<std::uint64_t> available_bytes_ = 0;
+  std::atomic<std::uint64_t> spare_bytes_ = 0;
   std::atomic<bool> is_nearly_low_ = false;
   std::atomic<bool> has_room_to_compact_ = true;
   std::atomic<std::uint64_t> replaced_shard_count_ = 0;  ///< Of those that no full compaction has included.

@@ -22,6 +22,9 @@ class RaftGroupTest : public testing::Test, public RaftHost {
   void request_sync() override {}
   void call_when_synced(Action on_synced) override { sync_callbacks.push_back(std::move(on_synced)); }
   [[nodiscard]] Backlog get_backlog() const override { return Backlog::none; }
+  [[nodiscard]] std::optional<LogPosition> find_retained_base() const override { return std::nullopt; }
+  [[nodiscard]] LogPosition get_retained_position(LogIndex /*index*/) const override { return {}; }
+  void read_retained_entries(ServerId /*server*/, LogIndex /*index*/) override {}
   [[nodiscard]] bool is_slow() const override { return false; }
   void on_commit(std::size_t /*byte_count*/) override {}
   void on_leadership_acquired() override { is_authority = true; }

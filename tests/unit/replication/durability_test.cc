@@ -348,19 +348,16 @@ const ClusterOptions small_chunks{
     .cluster_map = {.server_count = 3, .shard_count = 1, .failure_tolerance = 1},
     .replication = {.checkpoint_bytes = 2000, .retained_log_bytes = 4000, .snapshot_chunk_bytes = 10}};
 
-// Catching up under load is expected to fail, which skips the test. See
-// journal/bug-follower-repeats-snapshots.md.
 TEST(DurabilityTest, FollowerCatchesUpAlthoughEachSnapshotOutlastsTheRecoveryLog) {
   ClusterOptions options = small_chunks;
   options.replication.recovery_log_bytes = options.replication.retained_log_bytes;
+  options.has_spill_files = true;
   ReplicatorCluster cluster{options};
   start_long_snapshot(cluster);
   cluster.set_load(1ms);
-  const bool is_confirmed_under_load = cluster.run_until([&] { return cluster.is_confirmed(2); }, 10s);
-  const std::uint64_t snapshot_count = cluster.get_count("replication.snapshot_started");
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_confirmed(2); }, 10s));
+  EXPECT_EQ(cluster.get_count("replication.snapshot_started"), 1);
   cluster.expect_convergence();
-  if (!is_confirmed_under_load)
-    GTEST_SKIP() << "known issue: unconfirmed after " << snapshot_count << " snapshots";
 }
 
 // As tests/reproductions/slow_sync_restarts_snapshot.py.

@@ -181,11 +181,16 @@ class FaultInjector {
 };
 
 void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_listener_delay = {},
-              bool has_mistakes = false) {
+              bool has_mistakes = false, bool has_spill_files = false) {
   constexpr int fault_count = 40;
   SCOPED_TRACE("seed " + std::to_string(seed));
   ClusterOptions options = draw_options(seed);
   options.max_listener_delay = max_listener_delay;
+  options.has_spill_files = has_spill_files;
+  if (has_spill_files) {
+    options.replication.retained_log_bytes /= 16;
+    options.replication.recovery_log_bytes = options.replication.retained_log_bytes;
+  }
   ReplicatorCluster cluster{options};
   FaultInjector injector{cluster};
   cluster.set_load(seed % 4 == 0 ? 11ms : 47ms, 3);
@@ -246,6 +251,15 @@ TEST(RandomFaultsTest, KeepsGuaranteesWithMixedImagesAndSecondProcesses) {
   if (seed_count < default_seed_count || HasFailure()) return;
   EXPECT_GT(totals.get("replication.journal_mismatched"), 0);
   EXPECT_GT(totals.get("test.superseded"), 0);
+}
+
+TEST(RandomFaultsTest, KeepsGuaranteesWithTheRetainedLogOnDisk) {
+  const std::uint64_t first_seed = read_number_variable("FIELDLOCK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_number_variable("FIELDLOCK_SEED_COUNT", 60);
+  Counters totals;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed)
+    run_seed(seed, totals, std::nullopt, seed % 3 == 0, true);
+  EXPECT_GT(totals.get("raft.retained_entries_sent"), 0);
 }
 
 TEST(RandomFaultsTest, NoChangeStopsAClusterWhoseServersStayDown) {

@@ -14,6 +14,7 @@ ReplicatorCluster::ReplicatorCluster(const ClusterOptions& options)
                    .initial_map = options.cluster_map,
                    .has_membership_group = options.spare_server_count > 0,
                    .replication = options.replication,
+                   .has_spill_files = options.has_spill_files,
                    .max_listener_delay = options.max_listener_delay,
                    .disk = options.disk,
                    .random = std::mt19937_64{options.seed},

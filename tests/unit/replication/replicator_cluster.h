@@ -29,6 +29,7 @@ struct ClusterOptions {
   std::size_t spare_server_count = 0;
   /// If it is set, leaders use their logs as from another loop, with up to this delay in each direction.
   std::optional<Duration> max_listener_delay;
+  bool has_spill_files = false;
 };
 
 /// A deterministic cluster of Replicators that checks the guarantees of ShardLog as it runs. Servers and

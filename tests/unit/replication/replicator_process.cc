@@ -29,6 +29,7 @@ ReplicatorProcess::ReplicatorProcess(ClusterEnvironment& environment, ServerId s
       journal_(scheduler_, disk, random_(), environment.disk),
       store_(scheduler_, disk, random_(), environment.disk),
       membership_store_(scheduler_, disk, random_(), environment.disk),
+      spill_files_(scheduler_, std::mt19937_64{random_}(), environment.disk),
       cluster_map_(recover_cluster_map(environment.initial_map, disk)) {
   update_clock();
   Transport& transport = *this;
@@ -40,7 +41,8 @@ ReplicatorProcess::ReplicatorProcess(ClusterEnvironment& environment, ServerId s
   replicator_ = std::make_unique<Replicator>(
       ServerContext{cluster_map_, scheduler_, *mesh_, environment.counters, random_},
       Storage{journal_, store_, disk.recover_journal(), disk.recover_store(),
-              environment.has_membership_group ? &membership_store_ : nullptr, disk.is_rebuilding},
+              environment.has_membership_group ? &membership_store_ : nullptr, disk.is_rebuilding,
+              std::nullopt, environment.has_spill_files ? &spill_files_ : nullptr},
       *listener, environment.replication);
 }
 

@@ -11,6 +11,7 @@
 #include "server/replication/shard_log_bridge.h"
 #include "support/simulated_journal.h"
 #include "support/simulated_membership.h"
+#include "support/simulated_spill_files.h"
 #include "support/simulated_store.h"
 #include "unit/replication/commit_history.h"
 
@@ -22,6 +23,7 @@ struct ClusterEnvironment {
   ClusterMap initial_map;
   bool has_membership_group = false;
   ReplicationOptions replication;
+  bool has_spill_files = false;
   std::optional<Duration> max_listener_delay;  ///< See ClusterOptions.
   SimulatedDiskOptions disk;
   TimePoint time;
@@ -58,6 +60,7 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   [[nodiscard]] Replicator& get_replicator() { return *replicator_; }
   [[nodiscard]] SimulatedJournal& get_journal() { return journal_; }
   [[nodiscard]] SimulatedStore& get_store() { return store_; }
+  [[nodiscard]] SimulatedSpillFiles& get_spill_files() { return spill_files_; }
   [[nodiscard]] SimulatedMembershipStore& get_membership_store() { return membership_store_; }
 
  private:
@@ -121,6 +124,7 @@ class ReplicatorProcess final : private Transport, private LeadershipListener {
   SimulatedJournal journal_;
   SimulatedStore store_;
   SimulatedMembershipStore membership_store_;
+  SimulatedSpillFiles spill_files_;
   ClusterMap cluster_map_;
   std::unique_ptr<Mesh> mesh_;
   std::map<ShardId, Leadership> leaderships_;

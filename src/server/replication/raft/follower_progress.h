@@ -26,7 +26,7 @@ struct FollowerProgress {
   enum class Phase : std::uint8_t {
     streaming,  ///< Entries are sent without waiting for responses.
     probing,    ///< Heartbeats test whether the follower holds `sent_index`.
-    snapshot,   ///< The follower needs entries that are no longer in memory.
+    snapshot,   ///< The follower needs entries that are no longer retained.
   };
 
   ServerId server{};
@@ -35,6 +35,9 @@ struct FollowerProgress {
   std::uint64_t generation = 0;
   LogIndex sent_index = 0;
   LogIndex match_index = 0;
+  bool is_reading_retained_entries = false;
+  /// Precedes the latest message with retained entries. The next one waits until the follower holds it.
+  LogIndex retained_window_index = 0;
   bool is_eager = false;
 
   bool is_voter = false;
@@ -67,6 +70,7 @@ struct FollowerProgress {
   void reposition(Phase new_phase, LogIndex index) {
     phase = new_phase;
     sent_index = index;
+    retained_window_index = 0;
     ++generation;
   }
 };

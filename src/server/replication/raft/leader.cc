@@ -280,7 +280,10 @@ void Leader::send_entries(FollowerProgress& follower) {
   if (follower.phase != Phase::streaming) return;
   const RaftLog& log = state_.log;
   if (follower.sent_index < log.get_base().index) {
-    follower.reposition(Phase::snapshot, 0);
+    if (follower.sent_index < get_oldest_index()) return follower.reposition(Phase::snapshot, 0);
+    if (follower.match_index >= follower.retained_window_index &&
+        !std::exchange(follower.is_reading_retained_entries, true))
+      context_.host.read_retained_entries(follower.server, follower.sent_index + 1);
     return;
   }
   const PipelineOptions& limits = context_.pipeline;
@@ -298,15 +301,36 @@ void Leader::send_entries(FollowerProgress& follower) {
   }
 }
 
+void Leader::send_retained_entries(ServerId server, LogIndex first_index, std::vector<LogEntry> entries) {
+  const auto follower = std::ranges::find(followers_, server, &FollowerProgress::server);
+  if (follower == followers_.end()) return;
+  follower->is_reading_retained_entries = false;
+  if (follower->phase == Phase::streaming && follower->sent_index + 1 == first_index && !entries.empty() &&
+      follower->sent_index >= get_oldest_index()) {
+    context_.counters.record("raft.retained_entries_sent");
+    const LogIndex end_index = follower->sent_index + entries.size();
+    send_append(*follower, AppendMode::eager, std::move(entries));
+    follower->retained_window_index = std::exchange(follower->sent_index, end_index);
+  }
+  send_entries(*follower);
+}
+
+LogIndex Leader::get_oldest_index() const {
+  return context_.host.find_retained_base().value_or(state_.log.get_base()).index;
+}
+
 void Leader::send_append(FollowerProgress& follower, AppendMode mode, std::vector<LogEntry> entries) {
   const RaftLog& log = state_.log;
-  // A follower that rejects the base position needs a snapshot.
-  follower.sent_index = std::max(follower.sent_index, log.get_base().index);
+  // A follower that rejects the oldest position needs a snapshot.
+  if (follower.sent_index < log.get_base().index)
+    follower.sent_index = std::max(follower.sent_index, get_oldest_index());
   AppendRequest request{.term = state_.term,
                         .mode = mode,
                         .send_time = get_time(),
                         .generation = follower.generation,
-                        .previous = log.get_position(follower.sent_index),
+                        .previous = follower.sent_index < log.get_base().index
+                                        ? context_.host.get_retained_position(follower.sent_index)
+                                        : log.get_position(follower.sent_index),
                         .entries = std::move(entries),
                         .commit_index = state_.commit_index,
                         .last_index = log.get_last_index(),
@@ -416,8 +440,7 @@ void Leader::restart_confirmation(FollowerProgress& follower) {
 
 void Leader::update_phase(FollowerProgress& follower, const AppendResponse& response) {
   const LogIndex probe_index = std::min(response.probe_index, state_.log.get_last_index());
-  const bool is_compacted =
-      response.outcome == AppendOutcome::mismatch && probe_index < state_.log.get_base().index;
+  const bool is_compacted = response.outcome == AppendOutcome::mismatch && probe_index < get_oldest_index();
   if (response.outcome == AppendOutcome::accepted) {
     follower.phase = Phase::streaming;
     follower.sent_index = std::max(follower.sent_index, follower.match_index);

@@ -49,6 +49,10 @@ class Leader {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Sends the proposed entries.
   void flush();
   void send_heartbeats();
+  /// See RaftHost::read_retained_entries.
+  void send_retained_entries(ServerId server, LogIndex first_index, std::vector<LogEntry> entries);
+  /// Returns the lowest index from which a follower can continue without a snapshot.
+  [[nodiscard]] LogIndex get_oldest_index() const;
   /// The caller ends this role if the response has ended the leader's own confirmation.
   void handle_response(ServerId server, Incarnation incarnation, const AppendResponse& response);
   /// Recomputes the commit index and the quorum contact time, and reports progress to the host.

@@ -33,6 +33,15 @@ class RaftHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Runs `on_synced` when all earlier writes are durable.
   virtual void call_when_synced(Action on_synced) = 0;
 
+  /// The host may retain consecutive entries up to the base of the log. Returns the position before the
+  /// first.
+  [[nodiscard]] virtual std::optional<LogPosition> find_retained_base() const = 0;
+  /// Requires that `index` is that base or a retained entry.
+  [[nodiscard]] virtual LogPosition get_retained_position(LogIndex index) const = 0;
+  /// Reads some retained entries from `index` on. It later passes them, or none after a failure, to
+  /// Leader::send_retained_entries for `server`, if the term and the role are the same.
+  virtual void read_retained_entries(ServerId server, LogIndex index) = 0;
+
   [[nodiscard]] virtual Backlog get_backlog() const = 0;
   /// Returns whether the other voters should precede this one as candidates.
   [[nodiscard]] virtual bool is_slow() const = 0;

@@ -101,6 +101,8 @@ void write_replication(ExpositionWriter& writer, const NodeMetrics& metrics) {
   for (const auto& [server, round_trip] : metrics.replication.round_trips)
     writer.write_sample(fmt::format(R"(peer="{}")", std::to_underlying(server)),
                         convert_to_seconds(round_trip));
+  writer.write_gauge("fieldlock_retained_log_bytes", "Log entries on the disk that some server lacks.",
+                     metrics.replication.retained_log_bytes);
   writer.write_gauge("fieldlock_checkpoint_backlog_bytes", "Committed changes that the store lacks.",
                      metrics.replication.uncheckpointed_bytes);
   writer.begin_family("fieldlock_follower_lag_entries", "gauge",
