@@ -22,6 +22,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches server {{ $labels.peer }} only through other servers."}
+      - alert: FieldlockLinkSlow
+        expr: fieldlock_slow_links > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The link of {{ $labels.instance }} to server {{ $labels.peer }} is slow or loses packets."}
       - alert: FieldlockNoFailureMargin
         expr: count(up{job="fieldlock"} == 0) >= max(fieldlock_failure_tolerance)
         for: 1m

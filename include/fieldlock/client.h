@@ -104,6 +104,8 @@ struct ClusterStatus {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> failed_links;
   /// Why the content store keeps objects that no file needs, such as an incomplete backup.
   std::vector<std::string> store_warnings;
+  /// Likewise, the pairs that avoid their link because it is slow or loses packets.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> slow_links;
 };
 
 /// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over

@@ -123,10 +123,14 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
   writer.write("is_membership_changing", status.is_membership_changing);
   writer.write("awaited_servers", status.awaited_servers);
   write_setting("shard_count_without_quorum", status.shard_count_without_quorum);
-  writer.write_key("failed_links");
-  writer.begin_array();
-  for (const auto& [first, second] : status.failed_links) writer.write_value(std::vector{first, second});
-  writer.end_array();
+  const auto write_links = [&](std::string_view key, const auto& links) {
+    writer.write_key(key);
+    writer.begin_array();
+    for (const auto& [first, second] : links) writer.write_value(std::vector{first, second});
+    writer.end_array();
+  };
+  write_links("failed_links", status.failed_links);
+  write_links("slow_links", status.slow_links);
   writer.write_key("servers");
   writer.begin_array();
   for (const ServerReport& server : status.servers) write_server(writer, server, includes_counters);
@@ -157,6 +161,10 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
                       status.lease_ms);
   for (const auto& [first, second] : status.failed_links) {
     text += fmt::format("The link between servers {} and {} has failed. Other servers relay its traffic.\n",
+                        first, second);
+  }
+  for (const auto& [first, second] : status.slow_links) {
+    text += fmt::format("The link between servers {} and {} is slow. Another server relays its traffic.\n",
                         first, second);
   }
   if (status.is_membership_changing)

@@ -98,7 +98,8 @@ TEST(Simulation, PromisesHoldUnderGrayFailures) {
   const CampaignResult result = run_seeds(5001, 5080, {.variant = Variant::gray_failures});
   expect_no_failure(result);
   expect_counters(result, {"fault.pause_cycle", "fault.slow_reads", "fault.slow_links", "health.degraded",
-                           "health.recovered", "recall.lease_released", "raft.retained_entries_sent"});
+                           "health.recovered", "recall.lease_released", "raft.retained_entries_sent",
+                           "mesh.slow_link_avoided"});
 }
 
 TEST(Simulation, PromisesHoldInEachVariant) {

@@ -158,6 +158,7 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   ClusterStatus status;
   std::set<std::uint32_t> awaited_servers;
   std::set<std::pair<std::uint32_t, std::uint32_t>> failed_links;
+  std::set<std::pair<std::uint32_t, std::uint32_t>> slow_links;
   std::string rejection;
   bool has_answer = false;
   for (std::uint32_t id = 0; id < answers->size(); ++id) {
@@ -174,6 +175,8 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
       awaited_servers.insert(std::to_underlying(server));
     for (const ServerId server : answer.status->detoured_servers)
       failed_links.insert(std::minmax<std::uint32_t>({id, std::to_underlying(server)}));
+    for (const ServerId server : answer.status->slow_link_servers)
+      slow_links.insert(std::minmax<std::uint32_t>({id, std::to_underlying(server)}));
   }
   // Servers that reject this client are running, so reporting all of them as down would mislead.
   if (!has_answer && !rejection.empty()) return make_error(Status::access_denied, rejection);
@@ -181,6 +184,7 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   add_membership(map, status);
   status.shard_count_without_quorum = count_shards_without_quorum(map, *answers);
   status.failed_links.assign(failed_links.begin(), failed_links.end());
+  std::ranges::set_difference(slow_links, failed_links, std::back_inserter(status.slow_links));
   // A server that is up has a leader for each of its shards. The server that awaits it is cut off.
   std::erase_if(awaited_servers, [&](std::uint32_t id) {
     return id < status.servers.size() && status.servers[id].state == ServerState::up;

@@ -159,6 +159,7 @@ struct StatusResult {
   StorageStatus storage;
   std::vector<ServerId> detoured_servers;   ///< Those that this server reaches only through others.
   std::vector<std::string> store_warnings;  ///< Only from the leader of the root's shard.
+  std::vector<ServerId> slow_link_servers;  ///< Those that it reaches much faster through others.
   Degradation degradation = Degradation::none;
 };
 

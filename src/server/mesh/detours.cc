@@ -45,7 +45,11 @@ Detours::Detours(Scheduler& scheduler, Transport& transport, Counters& counters,
       self_(self),
       options_(options),
       random_(std::to_underlying(self)),
-      activities_(max_server_count) {}
+      activities_(max_server_count),
+      slow_links_(
+          scheduler, counters, self, std::bind_front(&Detours::forward_frame, this), [this](ServerId server) {
+            return find_detour(server) != nullptr ? std::nullopt : select_relay({self_, server}, true);
+          }) {}
 
 void Detours::record_sent_frame(ServerId server) {
   Activity& activity = activities_[std::to_underlying(server)];
@@ -64,7 +68,9 @@ void Detours::record_received_frame(ServerId server, bool is_direct) {
 }
 
 void Detours::send_frame(ServerId server, std::string_view frame) {
+  slow_links_.record_bytes(server, frame.size());
   const ServerPath* detour = find_detour(server);
+  if (detour == nullptr) detour = slow_links_.find_detour(server);
   if (detour == nullptr) return transport_.send_to_server(server, frame);
   ++detoured_frame_count_;
   forward_frame({.kind = Kind::data, .path = *detour, .payload = frame});
@@ -91,6 +97,15 @@ bool Detours::receive_frame(ServerId sender, std::string_view bytes, const Frame
   if (frame->kind == Kind::answer) {
     handle_answer(std::move(reverse_path));
     return true;
+  }
+  if (frame->kind == Kind::timed_probe) {
+    forward_frame({.kind = Kind::timed_answer, .path = reverse_path, .payload = frame->payload});
+    return true;
+  }
+  if (frame->kind == Kind::timed_answer) {
+    const std::optional<TimePoint> send_time = decode<TimePoint>(frame->payload);
+    if (send_time) slow_links_.handle_answer(reverse_path, *send_time);
+    return send_time.has_value();
   }
   if (frame->kind == Kind::data) return handler(path.front(), frame->payload);
   forward_frame({.kind = Kind::answer, .path = reverse_path});

@@ -11,6 +11,7 @@
 #include "common/base/counters.h"
 #include "common/base/scheduler.h"
 #include "server/mesh/detour_frame.h"
+#include "server/mesh/slow_links.h"
 
 namespace fieldlock {
 
@@ -23,10 +24,10 @@ struct DetourOptions {
   Duration probe_interval = 200ms;
 };
 
-/// Detects failed links to other servers, and sends their frames on a detour: a path through other servers.
-/// Like a link, a detour may lose, duplicate and reorder frames, so the mesh's sequence numbers cover both.
-/// A link that fails in one direction is avoided in both. docs/design/link-failures.md describes the
-/// protocol.
+/// Detects failed and slow links to other servers, and sends their frames on a detour: a path through other
+/// servers. Like a link, a detour may lose, duplicate and reorder frames, so the mesh's sequence numbers
+/// cover both. A link that fails in one direction is avoided in both. docs/design/link-failures.md describes
+/// the protocol.
 class Detours {
  public:
   /// Returns false if `frame` is malformed.
@@ -42,6 +43,8 @@ class Detours {
   void record_sent_frame(ServerId server);
   /// The mesh has received a frame of `server`. `is_direct`: through no other server.
   void record_received_frame(ServerId server, bool is_direct);
+
+  [[nodiscard]] SlowLinks& get_slow_links() { return slow_links_; }
 
   /// Sends `frame` on the detour to `server` if there is one, and otherwise on the link.
   void send_frame(ServerId server, std::string_view frame);
@@ -99,6 +102,7 @@ class Detours {
   std::vector<ServerId> members_;
   std::vector<Activity> activities_;  ///< By server.
   std::map<ServerId, SuspectLink> suspect_links_;
+  SlowLinks slow_links_;
   std::uint64_t& detoured_frame_count_ = counters_.get("mesh.detoured_frames");
 };
 

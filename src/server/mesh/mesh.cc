@@ -139,9 +139,18 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
   if (std::to_underlying(server) >= peers_.size() || server == self_.server || !decoder.read(header))
     return false;
   if (!accept_header(server, header)) return true;
-  if (path == Path::direct)
-    round_trips_.record_trailer(server, scheduler_.get_time(), frame.substr(frame.size() - trailer_bytes));
-  if (detours_ != nullptr) detours_->record_received_frame(server, path == Path::direct);
+  const Duration round_trip = path == Path::direct
+                                  ? round_trips_.record_trailer(server, scheduler_.get_time(),
+                                                                frame.substr(frame.size() - trailer_bytes))
+                                  : Duration{};
+  if (detours_ != nullptr) {
+    detours_->record_received_frame(server, path == Path::direct);
+    SlowLinks& slow_links = detours_->get_slow_links();
+    slow_links.record_bytes(server, frame.size());
+    // A peer that avoids the link echoes nothing on it.
+    if (path == Path::detour || round_trip >= SlowLinks::slow_round_trip)
+      slow_links.record_slow_frame(server);
+  }
   if (header.revocation_count > get_peer_revocation_count())
     shared_->peer_revocation_count = header.revocation_count;
   if (header.request_epoch > get_request_epoch()) {

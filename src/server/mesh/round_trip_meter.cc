@@ -35,19 +35,20 @@ void RoundTripMeter::append_trailer(ServerId destination, TimePoint now, std::st
   frame.append(std::bit_cast<std::array<char, trailer_bytes>>(trailer).data(), trailer_bytes);
 }
 
-void RoundTripMeter::record_trailer(ServerId sender, TimePoint now, std::string_view trailer) {
+Duration RoundTripMeter::record_trailer(ServerId sender, TimePoint now, std::string_view trailer) {
   Trailer fields{};
   std::memcpy(&fields, trailer.data(), std::min(trailer.size(), sizeof(fields)));
   clock_offsets_us_[std::to_underlying(sender)] = fields.send_time_us.value() - make_timestamp(now);
-  if (fields.echoed_time_us.value() == 0) return;
+  if (fields.echoed_time_us.value() == 0) return {};
   // A faster clock at the other end can make a sample negative.
   const auto sample_us = static_cast<std::int32_t>(make_timestamp(now) - fields.echoed_time_us.value());
-  samples_.emplace_back(std::max(sample_us, 0) * 1us);
-  if (samples_.size() < sample_count_per_median) return;
+  const Duration sample = samples_.emplace_back(std::max(sample_us, 0) * 1us);
+  if (samples_.size() < sample_count_per_median) return sample;
   const auto middle = samples_.begin() + (sample_count_per_median / 2);
   std::ranges::nth_element(samples_, middle);
   median_ = *middle;
   samples_.clear();
+  return sample;
 }
 
 }  // namespace fieldlock

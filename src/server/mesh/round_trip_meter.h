@@ -21,8 +21,8 @@ class RoundTripMeter {
   explicit RoundTripMeter(std::uint32_t server_count) : clock_offsets_us_(server_count) {}
 
   void append_trailer(ServerId destination, TimePoint now, std::string& frame);
-  /// `trailer` has trailer_bytes bytes.
-  void record_trailer(ServerId sender, TimePoint now, std::string_view trailer);
+  /// `trailer` has trailer_bytes bytes. Returns its sample, or zero if it has none.
+  Duration record_trailer(ServerId sender, TimePoint now, std::string_view trailer);
 
   /// Zero until there are enough samples.
   [[nodiscard]] Duration get_median() const { return median_; }

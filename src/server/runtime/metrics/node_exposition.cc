@@ -77,11 +77,17 @@ void write_leadership(ExpositionWriter& writer, const NodeMetrics& metrics) {
   } else {
     writer.write_sample(fmt::format(R"(cause="{}")", get_degradation_name(status.degradation)), 1);
   }
-  writer.begin_family("fieldlock_failed_links", "gauge",
-                      "1 for each peer that is reached only through other servers.");
-  if (status.detoured_servers.empty()) writer.write_sample({}, 0);
-  for (const ServerId server : status.detoured_servers)
-    writer.write_sample(fmt::format(R"(peer="{}")", std::to_underlying(server)), 1);
+  const auto write_links = [&](std::string_view name, std::string_view help,
+                               const std::vector<ServerId>& peers) {
+    writer.begin_family(name, "gauge", help);
+    if (peers.empty()) writer.write_sample({}, 0);
+    for (const ServerId peer : peers)
+      writer.write_sample(fmt::format(R"(peer="{}")", std::to_underlying(peer)), 1);
+  };
+  write_links("fieldlock_failed_links", "1 for each peer that is reached only through other servers.",
+              status.detoured_servers);
+  write_links("fieldlock_slow_links", "1 for each peer that is reached much faster through another server.",
+              status.slow_link_servers);
 }
 
 void write_replication(ExpositionWriter& writer, const NodeMetrics& metrics) {

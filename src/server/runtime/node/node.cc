@@ -147,6 +147,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
     status.led_shard_count = counts.led_count;
     status.preferred_shard_count = counts.preferred_count;
     status.detoured_servers = detours.list_detoured_servers();
+    status.slow_link_servers = detours.get_slow_links().list_detoured_servers();
     status.degradation = mesh.get_degradation(options.server);
     return status;
   }
