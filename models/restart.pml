@@ -1,7 +1,8 @@
 /* Three voters (f = 1) that restart with a current, old, empty or corrupt disk. Follows src/server/replication/raft.
  * A log is a bit set: the leader of term t appends bit 2t - 2, its no-op, and the first leader may append bit 1.
  * Logs therefore compare like their last positions. With SECOND_PROCESS, the voter TWIN instead gets a second process
- * with an empty disk, and the two run in turn. Only that voter's stamps are modeled. */
+ * with an empty disk, and the two run in turn. Only that voter's stamps are modeled. With CLEAN_STOP too, TWIN instead
+ * stops cleanly, and an image of its stopped disk may come back later. That follows clean_restart.h. */
 #include "common.pml"
 
 #define VOTER_COUNT 3
@@ -57,6 +58,14 @@ inline find_last_entry(entries) {
 #define WITH_STAMPS(action) action
 #else
 #define WITH_STAMPS(action) skip
+#endif
+
+#ifdef CLEAN_STOP
+#define WITH_CLEAN_STOP(action) action
+byte token_holders;  /* The witnesses that have neither granted their token nor restarted. */
+bool can_resume;  /* The process of TWIN started from its stopped disk, and has had no leader. */
+#else
+#define WITH_CLEAN_STOP(action) skip
 #endif
 
 inline enter_term(voter, new_term) {
@@ -157,6 +166,7 @@ inline append_entries(self, peer, is_partial) {
   find_last_entry(voters[self].log);
   sent_log = voters[self].log - is_partial * last_entry;
   enter_term(peer, voters[self].term);
+  WITH_CLEAN_STOP(WHEN(peer == TWIN, can_resume = false));
   WHEN(!CONTAINS(voters[peer].log, sent_log), voters[peer].log = sent_log);
   WITH_STAMPS(merge_stamp(peer, voters[self].known_stamp));
   WHEN(CONTAINS(voters[self].confirmable, BIT(peer)) && IS_CAUGHT_UP(self, peer) && HAS_ISSUED_STAMP(self, peer),
@@ -199,6 +209,7 @@ inline forget_incarnation(self) {
 /* The start wait outlasts every ballot that has received a vote. */
 inline restart_voter(self) {
   restart_count++;
+  WITH_CLEAN_STOP(token_holders = token_holders & ~BIT(self));
   enter_term(self, voters[self].term);
   voters[self].is_confirmed = false;
   WITH_STAMPS(voters[self].stamp = 0; voters[self].known_stamp = 0);
@@ -233,6 +244,41 @@ inline swap_processes() {
   SWAP(is_paused_confirmed, voters[TWIN].is_confirmed);
   forget_incarnation(TWIN)
 }
+#endif
+
+#ifdef CLEAN_STOP
+/* The disk of TWIN at its stop, with the stop record. The sets are of voters. */
+byte image_term, image_log, image_stamp, witnesses, restore_count;
+byte granting_witnesses;
+
+inline start_from_image() {
+  restart_voter(TWIN);
+  voters[TWIN].term = image_term; voters[TWIN].log = image_log;
+  granting_witnesses = 0; can_resume = true
+}
+
+inline stop_cleanly(witness_set) {
+  has_second_process = true;
+  image_term = voters[TWIN].term; image_log = voters[TWIN].log; image_stamp = voters[TWIN].stamp;
+  witnesses = witness_set; token_holders = witness_set;
+#ifndef ACKNOWLEDGE_AFTER_RECORD
+  start_from_image()
+#endif
+}
+
+#ifdef REUSE_TOKEN
+#define USE_TOKEN(witness) skip
+#else
+#define USE_TOKEN(witness) token_holders = token_holders & ~BIT(witness)
+#endif
+#ifdef RESUME_WITH_ANY_WITNESS
+#define HAS_ENOUGH_GRANTS (granting_witnesses != 0)
+#else
+#define HAS_ENOUGH_GRANTS (granting_witnesses == witnesses)  /* The majority of one or two. */
+#endif
+#define GRANT_STEP(witness) \
+  :: d_step { can_resume && CONTAINS(token_holders, BIT(witness)) -> \
+       USE_TOKEN(witness); granting_witnesses = granting_witnesses | BIT(witness) }
 #endif
 
 #ifdef COUNT_UNCONFIRMED_ACKNOWLEDGEMENTS
@@ -292,8 +338,19 @@ end:
   START_ELECTION(1, true)
   START_ELECTION(2, true)
 #endif
+#ifdef CLEAN_STOP
+  :: d_step { !has_second_process && voters[TWIN].is_confirmed -> stop_cleanly(BIT(0)) }
+  :: d_step { !has_second_process && voters[TWIN].is_confirmed -> stop_cleanly(BIT(1)) }
+  :: d_step { !has_second_process && voters[TWIN].is_confirmed -> stop_cleanly(BIT(0) | BIT(1)) }
+  :: d_step { has_second_process && restore_count == 0 -> restore_count++; start_from_image() }
+  GRANT_STEP(0)
+  GRANT_STEP(1)
+  :: d_step { can_resume && HAS_ENOUGH_GRANTS && voters[TWIN].known_stamp <= image_stamp ->
+       can_resume = false; voters[TWIN].known_stamp = image_stamp; confirm_voter(TWIN) }
+#else
   :: d_step { !has_second_process -> has_second_process = true; swap_processes(); restart_voter(TWIN) }
   :: d_step { has_second_process && swap_count < MAX_SWAP_COUNT -> swap_count++; swap_processes() }
+#endif
 #endif
   od
 }

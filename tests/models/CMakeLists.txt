@@ -100,6 +100,10 @@ add_model_test(restart verified SECOND_PROCESS MAX_TERM=2 MAX_RESTART_COUNT=3)
 foreach(variant COUNT_SUPERSEDED_PROCESS IGNORE_STAMPS_OF_RESPONSES RECOVER_WITHOUT_STAMPS)
   add_model_test(restart one_leader_per_term SECOND_PROCESS ${variant})
 endforeach()
+add_model_test(restart verified SECOND_PROCESS CLEAN_STOP MAX_TERM=2)
+foreach(variant REUSE_TOKEN RESUME_WITH_ANY_WITNESS ACKNOWLEDGE_AFTER_RECORD)
+  add_model_test(restart one_leader_per_term SECOND_PROCESS CLEAN_STOP MAX_TERM=2 ${variant})
+endforeach()
 
 add_model_test(file_locks verified)
 add_broken_variants(file_locks confirmed_locks_are_held COUNT_FROM_RECEIPT NO_WAIT_AFTER_FAILOVER ANSWER_BEFORE_COMMIT

@@ -52,7 +52,7 @@ void ServerProcess::start() {
   }
   node_.emplace(options, hosts,
                 Storage{*journal_, *store_, disk_.recover_journal(), disk_.recover_store(),
-                        &*membership_store_, false, std::nullopt, &*spill_files_});
+                        &*membership_store_, false, std::nullopt, &*spill_files_, disk_.stop_record});
   loop_work_.clear();
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     Counters& counters = node_->get_counters(static_cast<LoopId>(index));
@@ -90,7 +90,12 @@ void ServerProcess::set_content_store(MemoryBucket& bucket) {
 
 void ServerProcess::stop() {
   if (!is_running() || std::exchange(is_stopping_, true)) return;
-  deliver([this] { node_->prepare_stop([this] { request_crash(/*is_output_sent=*/true); }); });
+  deliver([this] {
+    node_->prepare_stop([this](std::string stop_record) {
+      disk_.stop_record = std::move(stop_record);
+      request_crash(/*is_output_sent=*/true);
+    });
+  });
 }
 
 void ServerProcess::request_crash(bool is_output_sent) {

@@ -99,7 +99,7 @@ TEST(Simulation, PromisesHoldUnderGrayFailures) {
   expect_no_failure(result);
   expect_counters(result, {"fault.pause_cycle", "fault.slow_reads", "fault.slow_links", "health.degraded",
                            "health.recovered", "recall.lease_released", "raft.retained_entries_sent",
-                           "mesh.slow_link_avoided"});
+                           "mesh.slow_link_avoided", "raft.confirmation_resumed"});
 }
 
 TEST(Simulation, PromisesHoldInEachVariant) {

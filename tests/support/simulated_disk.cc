@@ -11,6 +11,7 @@ void SimulatedDisk::restore_parts(const SimulatedDisk& image, std::uint64_t seed
     shards = image.shards;
     received_segments = image.received_segments;
   }
+  if (seed % 5 < 2) stop_record = image.stop_record;
   if (seed % 2 == 0) membership = image.membership;
 }
 

@@ -34,6 +34,7 @@ struct SimulatedDisk {
   std::map<ShardId, SimulatedSegments> received_segments;
   Membership membership;       ///< Version 0 if the server has learned none.
   DiskSpace space;             ///< What the store reports. It limits no write.
+  std::string stop_record;     ///< See Storage.
   bool is_rebuilding = false;  ///< See Storage.
 
   /// Replaces the journal, the store or both with those of `image`, and possibly the membership. `seed`

@@ -86,11 +86,29 @@ struct SnapshotAcknowledgement {
   std::optional<std::uint64_t> resume_segment_index;
 };
 
+/// The sender is about to stop. See CleanRestart.
+struct StopNotice {};
+
+struct StopReceipt {
+  Incarnation incarnation{};  ///< Of the stopping process.
+  std::uint64_t token = 0;
+};
+
+/// The sender has found `token`, from the receiver's StopReceipt, on its disk.
+struct TokenClaim {
+  std::uint64_t token = 0;
+};
+
+/// The sender will grant no other process a TokenClaim with that token.
+struct TokenGrant {
+  Incarnation incarnation{};  ///< Of the requester.
+};
+
 /// A sender has at most this many chunks of one snapshot unacknowledged.
 inline constexpr std::size_t snapshot_window_chunk_count = 4;
 
-using ReplicationMessage =
-    std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement, MembershipRequest,
-                 Membership, MembershipProofRequest, MembershipProof>;
+using ReplicationMessage = std::variant<GroupMessage, ServerStatus, SnapshotChunk, SnapshotAcknowledgement,
+                                        MembershipRequest, Membership, MembershipProofRequest,
+                                        MembershipProof, StopNotice, StopReceipt, TokenClaim, TokenGrant>;
 
 }  // namespace fieldlock

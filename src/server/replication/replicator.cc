@@ -5,6 +5,7 @@
 #include "common/base/overloaded.h"
 #include "common/protocol/server_health.h"
 #include "server/replication/checkpointer.h"
+#include "server/replication/clean_restart.h"
 #include "server/replication/damage_restart_policy.h"
 #include "server/replication/health_monitor.h"
 #include "server/replication/log_recovery.h"
@@ -55,6 +56,7 @@ class Replicator::Components {
         stall_policy_(context, checkpointer_, peers_, status_peers_),
         damage_policy_(context, replicas_, peers_, storage.store),
         health_(environment_, peers_, storage.store),
+        clean_restart_(environment_, replicas_, peers_, status_peers_),
         snapshot_sender_(environment_, replicas_, peers_, storage.store),
         snapshot_receiver_(environment_, checkpointer_, storage.store),
         learner_(environment_, storage.membership_store,
@@ -69,12 +71,16 @@ class Replicator::Components {
       environment_.journal.append(ResetRecord{shard});
     }
     configure_replicas(std::move(logs.states));
+    clean_restart_.load_record(storage.stop_record);
     tick_timer_ = {context.scheduler, Duration{}, [this] { tick(); }};
   }
 
   bool receive(Peer sender, Decoder& decoder) {
     ReplicationMessage decoded;
     if (!decoder.read(decoded)) return false;
+    if (environment_.is_stopped && !std::holds_alternative<StopReceipt>(decoded) &&
+        !std::holds_alternative<ServerStatus>(decoded))
+      return true;
     return std::visit(Overloaded{[&](GroupMessage& message) {
                                    ShardReplica* replica = find_replica(message.shard);
                                    if (replica == nullptr) return is_group(message.shard);
@@ -108,6 +114,10 @@ class Replicator::Components {
                                  },
                                  [&](SnapshotAcknowledgement& acknowledgement) {
                                    snapshot_sender_.handle_acknowledgement(sender.server, acknowledgement);
+                                   return true;
+                                 },
+                                 [&](auto& message) {
+                                   clean_restart_.handle_message(sender, message);
                                    return true;
                                  }},
                       decoded);
@@ -205,6 +215,17 @@ class Replicator::Components {
              std::ranges::any_of(replica->get_state().configuration.voters, can_lead);
     });
   }
+
+  void stop_groups() {
+    environment_.is_stopped = true;
+    for (const auto& replica : replicas_) replica->get_group().step_down();
+    environment_.journal.request_sync();
+  }
+
+  [[nodiscard]] bool is_stop_record_complete() const {
+    return environment_.journal.is_synced() && clean_restart_.has_all_tokens();
+  }
+  [[nodiscard]] std::string make_stop_record() const { return clean_restart_.make_record(); }
 
   void set_demoted(bool is_demoted) { health_.set_demoted(is_demoted); }
 
@@ -357,6 +378,7 @@ class Replicator::Components {
     if (!is_membership_current_) verify_membership();
     if (has_lost_data_ && is_confirmed()) has_lost_data_ = false;
     broadcast_status();
+    clean_restart_.tick();
     if (tick_count_ % progress_report_tick_count == 0) report_membership_progress();
   }
 
@@ -527,6 +549,7 @@ class Replicator::Components {
   StoreStallPolicy stall_policy_;
   DamageRestartPolicy damage_policy_;
   HealthMonitor health_;
+  CleanRestart clean_restart_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;
   MembershipLearner learner_;
@@ -580,6 +603,12 @@ void Replicator::declare_lost(const std::vector<ServerId>& servers) { components
 void Replicator::begin_stop() { components_->begin_stop(); }
 
 bool Replicator::has_transferable_group() const { return components_->has_transferable_group(); }
+
+void Replicator::stop_groups() { components_->stop_groups(); }
+
+bool Replicator::is_stop_record_complete() const { return components_->is_stop_record_complete(); }
+
+std::string Replicator::make_stop_record() const { return components_->make_stop_record(); }
 
 void Replicator::set_demoted(bool is_demoted) { components_->set_demoted(is_demoted); }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "server/mesh/server_context.h"
@@ -33,6 +34,7 @@ struct Storage {
   /// If it is set, a rebuilding server has lost only these shards.
   std::optional<std::set<ShardId>> lost_shards;
   SpillFiles* spill_files = nullptr;  ///< If it is null, entries are retained only in memory.
+  std::string stop_record;            ///< From Replicator::make_stop_record of an earlier process, or empty.
 };
 
 /// Runs all Raft groups of a server on its one journal: messages, syncs, checkpoints, trimming and snapshots.
@@ -83,6 +85,12 @@ class Replicator {
   void begin_stop();
   /// Returns whether this server leads a group that another voter could lead.
   [[nodiscard]] bool has_transferable_group() const;
+  /// Follows begin_stop. This process leads, votes and acknowledges no more.
+  void stop_groups();
+  /// Returns whether the journal is synced and all witnesses have answered. A record may be of no use before.
+  [[nodiscard]] bool is_stop_record_complete() const;
+  /// Follows stop_groups. The host makes the result durable. See CleanRestart.
+  [[nodiscard]] std::string make_stop_record() const;
 
   /// See DemoteCall.
   void set_demoted(bool is_demoted);

@@ -76,7 +76,7 @@ void ShardReplica::flush() {
 
 void ShardReplica::send(ServerId server, RaftMessage message, bool is_urgent) {
   // A response would get this process confirmed again, in place of the newer one.
-  if (environment_.is_superseded) return;
+  if (environment_.is_superseded || environment_.is_stopped) return;
   environment_.send(server, GroupMessage{shard_, std::move(message)},
                     is_urgent ? Urgency::immediate : Urgency::deferred);
 }

@@ -34,6 +34,7 @@ struct ReplicaEnvironment {
   bool is_out_of_space = false;                 ///< See Replicator::is_out_of_space.
   bool is_space_critical = false;               ///< See ShardLog::is_space_critical.
   bool is_superseded = false;                   ///< See Replicator::is_superseded.
+  bool is_stopped = false;                      ///< See Replicator::stop_groups.
   Degradation degradation = Degradation::none;  ///< Of this server.
 
   /// Returns the uncheckpointed_bytes above which the server proposes no entries.

@@ -28,6 +28,8 @@ class SyncBatcher {
   /// Starts a sync if one is due.
   void flush();
 
+  /// Returns whether every appended record is durable.
+  [[nodiscard]] bool is_synced() const { return !first_append_time_ && !sync_start_time_; }
   /// Returns whether the sync in flight has taken too long.
   [[nodiscard]] bool is_stalled() const;
   /// Returns whether any recent sync has taken too long.

@@ -1,6 +1,7 @@
 #include "server/runtime/data_directory.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <xxhash.h>
@@ -30,6 +31,7 @@ constexpr const char* journal_name = "journal";
 constexpr const char* store_name = "store";
 constexpr const char* salvage_name = "salvage";
 constexpr const char* retained_log_name = "retained-log";
+constexpr const char* stop_record_name = "clean-stop";
 constexpr const char* rebuilding_marker_name = "rebuilding";
 constexpr const char* replaced_marker_name = "replaced";
 constexpr std::string_view damaged_prefix = "damaged-";
@@ -219,6 +221,10 @@ OrError<OpenedStorage> DataDirectory::open_storage(const CompletionPoster& poste
   }
   if (!storage) return make_failure("cannot open {}: {}", path_.string(), storage.error().error.message);
   storage->spill_directory = std::move(spill_directory);
+  if (const auto text = read_identity_file(path_ / stop_record_name).value_or(std::nullopt))
+    storage->stop_record = absl::HexStringToBytes(*text);
+  std::error_code ignored;  // A record that remains is outdated, which the next process detects.
+  std::filesystem::remove(path_ / stop_record_name, ignored);
   return std::move(*storage);
 }
 
@@ -389,6 +395,14 @@ OrError<std::filesystem::path> DataDirectory::move_damaged_files() const {
   }
   if (auto synced = sync_parent_directory(*destination); !synced) return std::unexpected(synced.error());
   return destination;
+}
+
+// The file has the format of an identity file.
+OrError<> DataDirectory::write_stop_record(std::string_view record) const {
+  if (record.empty()) return {};
+  return replace_file(path_ / stop_record_name,
+                      format_identity_file(absl::BytesToHexString({record.data(), record.size()})),
+                      public_file_mode);
 }
 
 OrError<> DataDirectory::finish_rebuild() const {

@@ -20,6 +20,7 @@ struct OpenedStorage {
       false;  ///< The data was lost or moved away as damaged, and finish_rebuild has not followed.
   std::optional<std::set<ShardId>> lost_shards;  ///< Of a rebuilding server that has kept its other shards.
   std::unique_ptr<SpillDirectory> spill_directory;
+  std::string stop_record;  ///< Empty if it is absent or damaged.
 };
 
 /// A server's `journal/` and `store/`, and the file `identity`, which is written once both exist. Each of the
@@ -49,6 +50,9 @@ class DataDirectory {
   void delete_replaced_files() const;
   /// Deletes all `damaged-*` subdirectories if a rebuild is unfinished. Other servers must hold all shards.
   void delete_damaged_files_for_rebuild() const;
+
+  /// Stores `record` for OpenedStorage::stop_record, unless it is empty.
+  [[nodiscard]] OrError<> write_stop_record(std::string_view record) const;
 
  private:
   struct OpenFailure {

@@ -74,7 +74,8 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
              .membership_store = &membership_writer_,
              .is_rebuilding = storage_.is_rebuilding,
              .lost_shards = storage_.lost_shards,
-             .spill_files = storage_.spill_directory.get()}),
+             .spill_files = storage_.spill_directory.get(),
+             .stop_record = storage_.stop_record}),
       acceptor_(std::move(sockets.client), transports_.front().clients, list_session_connections()) {
   Counters& counters = node_.get_counters(peer_loop);
   peer_traffic_ = {&counters.get("network.peer_frames_sent"), &counters.get("network.peer_bytes_sent")};

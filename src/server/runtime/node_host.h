@@ -32,7 +32,7 @@ class NodeHost {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] StatusResult get_status() { return node_.get_status(); }
   [[nodiscard]] bool is_confirmed() const { return node_.is_confirmed(); }
   [[nodiscard]] bool has_leaderless_shard() const { return node_.has_leaderless_shard(); }
-  void prepare_stop(Action on_ready) { node_.prepare_stop(std::move(on_ready)); }
+  void prepare_stop(Node::StopCallback on_ready) { node_.prepare_stop(std::move(on_ready)); }
   void collect_metrics(std::move_only_function<void(NodeMetrics)> on_metrics) {
     node_.collect_metrics(std::move(on_metrics));
   }

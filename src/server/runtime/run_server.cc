@@ -56,6 +56,8 @@ class SignalWatcher final : public Watcher {
 
   /// Precedes EventLoop::run.
   void set_host(NodeHost& host) { host_ = &host; }
+  /// Returns an empty string unless the handover has yielded a record.
+  [[nodiscard]] const std::string& get_stop_record() const { return stop_record_; }
 
   void deliver_input() override {
     // Above the timeouts of the handover, which does not end while a loop is stalled.
@@ -65,7 +67,10 @@ class SignalWatcher final : public Watcher {
     if (stop_timer_.is_pending()) return loop_.stop();
     log_info("handing over shards and sessions");
     stop_timer_ = {loop_.get_scheduler(), stop_timeout, [this] { loop_.stop(); }};
-    host_->prepare_stop([this] { loop_.stop(); });
+    host_->prepare_stop([this](std::string stop_record) {
+      stop_record_ = std::move(stop_record);
+      loop_.stop();
+    });
   }
 
  private:
@@ -73,6 +78,7 @@ class SignalWatcher final : public Watcher {
   Descriptor descriptor_;
   NodeHost* host_ = nullptr;
   Timer stop_timer_;
+  std::string stop_record_;
 };
 
 OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
@@ -143,6 +149,8 @@ OrError<> run_node(const ServerConfig& config, const StoredMap& stored_map, cons
   recovery.begin_shutdown();
   place_thread(ThreadRole::worker);
   log_info("stopping");
+  if (const auto written = data_directory.write_stop_record(signal_watcher->get_stop_record()); !written)
+    log_warning(written.error());
   return {};
 }
 

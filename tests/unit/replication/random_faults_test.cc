@@ -75,6 +75,15 @@ class FaultInjector {
     }
   }
 
+  /// Stops a server in order. It may restart at once, and its stopped disk may later replace a newer one.
+  void stop_server() {
+    const std::size_t server = draw_server();
+    if (draw(2) == 0 || !cluster_.is_running(server)) return;
+    cluster_.stop_server(server, draw_duration() / 8);
+    if (draw(2) == 0) backups_[server] = cluster_.get_disk(server);
+    if (draw(4) != 0) cluster_.start_server(server);
+  }
+
   /// The remaining process may be the superseded one, so it counts as current only after a restart.
   void remove_second_process() {
     if (!duplicated_server_) return;
@@ -181,7 +190,7 @@ class FaultInjector {
 };
 
 void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_listener_delay = {},
-              bool has_mistakes = false, bool has_spill_files = false) {
+              bool has_mistakes = false, bool has_spill_files = false, bool has_stops = false) {
   constexpr int fault_count = 40;
   SCOPED_TRACE("seed " + std::to_string(seed));
   ClusterOptions options = draw_options(seed);
@@ -199,6 +208,7 @@ void run_seed(std::uint64_t seed, Counters& totals, std::optional<Duration> max_
     injector.change_membership();
     injector.inject_fault();
     if (has_mistakes) injector.inject_mistake();
+    if (has_stops) injector.stop_server();
   }
   injector.remove_second_process();
   injector.recover();
@@ -260,6 +270,15 @@ TEST(RandomFaultsTest, KeepsGuaranteesWithTheRetainedLogOnDisk) {
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed)
     run_seed(seed, totals, std::nullopt, seed % 3 == 0, true);
   EXPECT_GT(totals.get("raft.retained_entries_sent"), 0);
+}
+
+TEST(RandomFaultsTest, KeepsGuaranteesWithCleanRestartsAndTheirImages) {
+  const std::uint64_t first_seed = read_number_variable("FIELDLOCK_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_number_variable("FIELDLOCK_SEED_COUNT", 60);
+  Counters totals;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed)
+    run_seed(seed, totals, std::nullopt, seed % 3 == 0, false, true);
+  EXPECT_GT(totals.get("raft.confirmation_resumed"), 0);
 }
 
 TEST(RandomFaultsTest, NoChangeStopsAClusterWhoseServersStayDown) {

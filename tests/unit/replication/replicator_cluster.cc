@@ -36,6 +36,19 @@ void ReplicatorCluster::crash_server(std::size_t server) {
   servers_[server].pause_end = {};
 }
 
+void ReplicatorCluster::stop_server(std::size_t server, Duration duration) {
+  for (const auto step : {&Replicator::begin_stop, &Replicator::stop_groups}) {
+    if (!is_running(server)) return;
+    get_process(server).run();
+    (get_process(server).get_replicator().*step)();
+    get_process(server).run();
+    run_for(duration / 2);
+  }
+  if (is_running(server))
+    get_disk(server).stop_record = get_process(server).get_replicator().make_stop_record();
+  crash_server(server);
+}
+
 void ReplicatorCluster::pause_server(std::size_t server, Duration duration) {
   servers_.at(server).pause_end = environment_.time + duration;
 }

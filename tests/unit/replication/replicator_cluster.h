@@ -40,6 +40,8 @@ class ReplicatorCluster {
 
   void start_server(std::size_t server);
   void crash_server(std::size_t server);
+  /// Stops `server` in order, which takes `duration` and leaves a stop record on its disk.
+  void stop_server(std::size_t server, Duration duration = 200ms);
   void pause_server(std::size_t server, Duration duration);
   /// Pauses the process of `server`, and resumes the one that the previous call paused. Each has its own
   /// disk. After the first call the server has an empty disk, and does not run.

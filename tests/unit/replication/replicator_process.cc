@@ -42,7 +42,7 @@ ReplicatorProcess::ReplicatorProcess(ClusterEnvironment& environment, ServerId s
       ServerContext{cluster_map_, scheduler_, *mesh_, environment.counters, random_},
       Storage{journal_, store_, disk.recover_journal(), disk.recover_store(),
               environment.has_membership_group ? &membership_store_ : nullptr, disk.is_rebuilding,
-              std::nullopt, environment.has_spill_files ? &spill_files_ : nullptr},
+              std::nullopt, environment.has_spill_files ? &spill_files_ : nullptr, disk.stop_record},
       *listener, environment.replication);
 }
 

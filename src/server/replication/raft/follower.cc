@@ -11,6 +11,7 @@ void Follower::handle_append(AppendRequest request, bool is_paused) {
   has_request_with_stamps_ = request.known_stamps.has_value();
   if (request.known_stamps) {
     state_.merge_stamps(*request.known_stamps, context_.host);
+    state_.is_resumed = false;
     stamp_version_ = request.stamp_version;
     response_.newer_stamps = state_.known_stamps.list_newer_entries(*request.known_stamps);
   }

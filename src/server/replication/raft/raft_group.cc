@@ -81,6 +81,7 @@ void RaftGroup::handle_append_request(ServerId server, AppendRequest request) {
     // Recording a vote for the leader keeps a voter that forgot its own from voting again in this term.
     enter_term(request.term, server);
     follower_.emplace(context_, state_, server);
+    has_had_leader_ = true;
   }
   election_.reset();
   leader_contact_time_ = get_time();
@@ -156,6 +157,14 @@ void RaftGroup::end_role() {
   leader_.reset();
   transfer_timer_.cancel();
   reset_election_timeout();
+}
+
+void RaftGroup::resume_confirmation(ConfirmationStamp stamp, const std::vector<ServerStamp>& known_stamps) {
+  if (!can_resume_confirmation() || state_.known_stamps.get_stamp(state_.self) > stamp) return;
+  state_.merge_stamps(known_stamps, context_.host);
+  state_.accept_confirmation();
+  state_.is_resumed = true;
+  context_.counters.record("raft.confirmation_resumed");
 }
 
 void RaftGroup::declare_lost(ServerId server) {

@@ -44,6 +44,12 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Drops the checkpointed entries up to `index` from memory.
   void compact_through(LogIndex index) { state_.log.compact_through(index); }
 
+  /// Returns false once this process has been confirmed or has had a leader.
+  [[nodiscard]] bool can_resume_confirmation() const { return !has_had_leader_ && !state_.is_confirmed; }
+  /// Continues the confirmation of a process that stopped with the state from which this one started, unless
+  /// a newer stamp is known. No other process may do so.
+  void resume_confirmation(ConfirmationStamp stamp, const std::vector<ServerStamp>& known_stamps);
+
   /// Lets a recovery election proceed without `server`, until the group has a leader or `server` is heard.
   void declare_lost(ServerId server);
   [[nodiscard]] bool is_declared_lost(ServerId server) const;
@@ -130,6 +136,7 @@ class RaftGroup {  // NOLINT(cppcoreguidelines-special-member-functions)
   Timer election_timer_;
   Timer transfer_timer_;
   bool has_yielded_ = false;
+  bool has_had_leader_ = false;
   std::vector<ServerId> lost_servers_;
   std::optional<Term> installation_term_;
 };

@@ -125,6 +125,8 @@ struct RaftState {
   bool is_confirmed = false;
   /// Whether an earlier incarnation's log is known to be lost, and this one has not been confirmed yet.
   bool is_rebuilding = false;
+  /// Whether the confirmation is that of a stopped process, and no leader has sent its stamps since.
+  bool is_resumed = false;
   ConfirmationStamp stamp;  ///< Of this incarnation's latest confirmation.
   StampTable known_stamps;
 
@@ -132,6 +134,7 @@ struct RaftState {
   void accept_confirmation() {
     is_confirmed = true;
     is_rebuilding = false;
+    is_resumed = false;
     stamp = known_stamps.get_stamp(self);
     known_stamps.merge_entry({self, stamp, true});
   }
@@ -143,6 +146,8 @@ struct RaftState {
       has_changed |= known_stamps.merge_entry(entry);
       if (entry.server != self || entry.stamp <= stamp) continue;
       is_confirmed = false;
+      // The process with the newer stamp may have come and gone while the disk of this one was an image.
+      if (std::exchange(is_resumed, false)) stamp = {};
       // A stamp that nobody accepted may have been issued for the delayed message of a dead process.
       if (entry.is_accepted && stamp != ConfirmationStamp{}) host.on_superseded();
     }

@@ -14,10 +14,12 @@ constexpr Duration transfer_timeout = 2500ms;
 constexpr Duration redirect_timeout = 1s;
 /// Meanwhile the last revokes end, and the successors get this server's votes and reassertions.
 constexpr int release_round_count = 4;
+constexpr Duration stop_record_timeout = 500ms;
 
 }  // namespace
 
-Task<> hand_over_server(ServerContext context, Replicator& replicator, std::deque<ServerLoop>& loops) {
+Task<std::string> hand_over_server(ServerContext context, Replicator& replicator,
+                                   std::deque<ServerLoop>& loops) {
   const TimePoint start_time = context.scheduler.get_time();
   const auto has_passed = [&](Duration timeout) {
     return context.scheduler.get_time() >= start_time + timeout;
@@ -41,6 +43,11 @@ Task<> hand_over_server(ServerContext context, Replicator& replicator, std::dequ
     co_await call_on_all_loops(context, release_leases);
     co_await sleep_for(context.scheduler, poll_interval);
   }
+  replicator.stop_groups();
+  const TimePoint deadline = context.scheduler.get_time() + stop_record_timeout;
+  while (!replicator.is_stop_record_complete() && context.scheduler.get_time() < deadline)
+    co_await sleep_for(context.scheduler, poll_interval);
+  co_return replicator.make_stop_record();
 }
 
 }  // namespace fieldlock

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 
 #include "common/base/task.h"
 #include "server/replication/replicator.h"
@@ -11,6 +12,8 @@ namespace fieldlock {
 /// Passes the shards, the sessions and the grants of a server that is about to stop to the other servers, so
 /// that no call waits for an election or for a lease. Runs on the peer loop. Each step has a timeout, but it
 /// does not end while another loop is stalled.
-Task<> hand_over_server(ServerContext context, Replicator& replicator, std::deque<ServerLoop>& loops);
+/// Yields Replicator::make_stop_record.
+Task<std::string> hand_over_server(ServerContext context, Replicator& replicator,
+                                   std::deque<ServerLoop>& loops);
 
 }  // namespace fieldlock

@@ -179,9 +179,8 @@ class Node::Components : public LeadershipListener, public Administration, priva
     on_metrics(co_await inspector.gather_metrics(std::move(status)));
   }
 
-  Task<> prepare_stop(Action on_ready) {
-    co_await hand_over_server(context, replicator, loops);
-    on_ready();
+  Task<> prepare_stop(StopCallback on_ready) {
+    on_ready(co_await hand_over_server(context, replicator, loops));
   }
 
   void collect_status(std::move_only_function<void(StatusResult)> on_reply) override {
@@ -329,7 +328,7 @@ void Node::request_membership_change(const MembershipChange& change) {
   components_->request_membership_change(change);
 }
 
-void Node::prepare_stop(Action on_ready) {
+void Node::prepare_stop(StopCallback on_ready) {
   components_->reports.spawn(components_->prepare_stop(std::move(on_ready)));
 }
 

@@ -54,6 +54,9 @@ struct LoopHost {
 /// have stopped; no storage callback or posted action may run later.
 class Node {
  public:
+  /// The host stores its argument for Storage::stop_record.
+  using StopCallback = std::move_only_function<void(std::string stop_record)>;
+
   /// `hosts` has an element for each loop of `options`.
   Node(const NodeOptions& options, std::span<const LoopHost> hosts, Storage storage);
   Node(const Node&) = delete;
@@ -94,7 +97,7 @@ class Node {
   /// See Replicator::request_membership_change.
   void request_membership_change(const MembershipChange& change);
   /// See hand_over_server. Call it at most once. The host may stop the server without waiting for `on_ready`.
-  void prepare_stop(Action on_ready);
+  void prepare_stop(StopCallback on_ready);
 
   /// Returns whether the shards that this server leads have no transaction, held lock or unreported total.
   /// No loop may run during the call.
