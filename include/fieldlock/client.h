@@ -106,6 +106,7 @@ struct ClusterStatus {
   std::vector<std::string> store_warnings;
   /// Likewise, the pairs that avoid their link because it is slow or loses packets.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> slow_links;
+  std::vector<std::string> critical_racks;  ///< The loss of any one of them leaves a shard without a quorum.
 };
 
 /// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over

@@ -10,6 +10,7 @@
 #include "cli/cluster_status_text.h"
 #include "common/config/store_config.h"
 #include "common/json/terminal_escape.h"
+#include "common/protocol/critical_racks.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -63,11 +64,13 @@ int run_start(const StartOptions& options, const Invocation& /*invocation*/) {
 }
 
 int run_init(const InitArguments& arguments, const Invocation& /*invocation*/) {
-  get_value_or_throw(init_cluster(arguments.directory, arguments.hosts, arguments.settings));
+  const ClusterMap map =
+      get_value_or_throw(init_cluster(arguments.directory, arguments.hosts, arguments.settings));
   fmt::print(
       "Wrote the files of {} servers to {}.\n"
       "Copy each server-ID directory to its host, and run there: fieldlockd --config server-ID/server.toml\n",
       arguments.hosts.size(), escape_for_terminal(arguments.directory.string()));
+  fmt::print("{}", format_critical_racks(list_critical_racks(map)));
   return EXIT_SUCCESS;
 }
 

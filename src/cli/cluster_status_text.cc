@@ -108,6 +108,12 @@ std::string format_recovery_advice(const ClusterStatus& status) {
 
 }  // namespace
 
+std::string format_critical_racks(const std::vector<std::string>& racks) {
+  if (racks.empty()) return "";
+  return fmt::format("The cluster cannot lose these racks, each of which holds most copies of a shard: {}\n",
+                     escape_for_terminal(fmt::to_string(fmt::join(racks, " "))));
+}
+
 std::string format_status_json(const ClusterStatus& status, bool includes_counters) {
   std::string output;
   JsonWriter writer{output};
@@ -131,6 +137,7 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
   };
   write_links("failed_links", status.failed_links);
   write_links("slow_links", status.slow_links);
+  writer.write("critical_racks", status.critical_racks);
   writer.write_key("servers");
   writer.begin_array();
   for (const ServerReport& server : status.servers) write_server(writer, server, includes_counters);
@@ -167,6 +174,7 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
     text += fmt::format("The link between servers {} and {} is slow. Another server relays its traffic.\n",
                         first, second);
   }
+  text += format_critical_racks(status.critical_racks);
   if (status.is_membership_changing)
     text +=
         "A change of membership is in progress. It needs each new server, and a majority of "

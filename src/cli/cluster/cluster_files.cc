@@ -291,12 +291,14 @@ OrError<> update_cluster_files(const std::filesystem::path& cluster_directory, c
   return write_membership_file(cluster_directory, config, membership);
 }
 
-OrError<> init_cluster(const std::filesystem::path& directory, const std::vector<std::string>& hosts,
-                       const ClusterSettings& settings) {
+OrError<ClusterMap> init_cluster(const std::filesystem::path& directory,
+                                 const std::vector<std::string>& hosts, const ClusterSettings& settings) {
   if (directory.empty()) return make_failure("the cluster directory must not be an empty path");
   const auto configs = create_cluster_configs(hosts, settings);
   if (!configs) return std::unexpected(configs.error());
-  return write_cluster_configs(directory, *configs);
+  if (auto written = write_cluster_configs(directory, *configs); !written)
+    return std::unexpected(written.error());
+  return configs->servers.front().cluster_map;
 }
 
 }  // namespace fieldlock

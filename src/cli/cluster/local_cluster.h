@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/net/or_error.h"
+#include "common/protocol/cluster_map.h"
 #include "common/protocol/store_location.h"
 
 namespace fieldlock {
@@ -45,9 +46,10 @@ struct StartReport {
 };
 
 /// Writes client.toml, authority.toml, and server-ID/server.toml for each of `hosts`. Fails if `directory`
-/// holds a cluster.
-[[nodiscard]] OrError<> init_cluster(const std::filesystem::path& directory,
-                                     const std::vector<std::string>& hosts, const ClusterSettings& settings);
+/// holds a cluster. Returns the map of the new one.
+[[nodiscard]] OrError<ClusterMap> init_cluster(const std::filesystem::path& directory,
+                                               const std::vector<std::string>& hosts,
+                                               const ClusterSettings& settings);
 
 /// Creates a loopback cluster unless options.directory holds one, starts the servers that are not running,
 /// and waits until those are up and every shard serves: the first time, from its preferred leader. If one of

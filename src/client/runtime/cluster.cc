@@ -9,6 +9,7 @@
 #include "client/runtime/session.h"
 #include "common/config/client_config.h"
 #include "common/protocol/cluster_map.h"
+#include "common/protocol/critical_racks.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock {
@@ -182,6 +183,7 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
   if (!has_answer && !rejection.empty()) return make_error(Status::access_denied, rejection);
   const ClusterMap map = find_newest_map(*answers);
   add_membership(map, status);
+  status.critical_racks = list_critical_racks(map);
   status.shard_count_without_quorum = count_shards_without_quorum(map, *answers);
   status.failed_links.assign(failed_links.begin(), failed_links.end());
   std::ranges::set_difference(slow_links, failed_links, std::back_inserter(status.slow_links));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/protocol/cluster_map.h"
+#include "common/protocol/critical_racks.h"
 
 namespace fieldlock {
 namespace {
@@ -21,6 +22,14 @@ TEST(PlacementTest, ImplicitMembershipPlacesLikeVersionZero) {
   const ClusterMap explicit_map = make_map(std::vector<std::string>(7), 2);
   for (std::uint16_t shard = 0; shard <= 28; ++shard)
     EXPECT_EQ(implicit_map.get_voters(ShardId{shard}), explicit_map.get_voters(ShardId{shard}));
+}
+
+TEST(PlacementTest, ARackWithMostCopiesOfSomeShardIsCritical) {
+  using Racks = std::vector<std::string>;
+  EXPECT_EQ(list_critical_racks(make_map({"a", "a", "a", "b", "b"}, 2)), Racks{"a"});
+  EXPECT_EQ(list_critical_racks(make_map({"a", "a", "a", "b", "b"}, 1)), (Racks{"a", "b"}));
+  EXPECT_EQ(list_critical_racks(make_map({"a", "a", "b", "b", "c"}, 2)), Racks{});
+  EXPECT_EQ(list_critical_racks(make_map({"", "", ""}, 1)), Racks{});
 }
 
 TEST(PlacementTest, CopiesAreInDifferentRacksAndBalanced) {
