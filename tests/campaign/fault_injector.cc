@@ -16,7 +16,7 @@ constexpr Duration recovery_timeout = 120s;
 
 }  // namespace
 
-const std::array<FaultInjector::Fault, 15> FaultInjector::faults{{
+const std::array<FaultInjector::Fault, 19> FaultInjector::faults{{
     {"kill-one", 5, &FaultInjector::kill_one_server},
     {"kill-minority", 3, &FaultInjector::kill_minority},
     {"kill-all", 1, &FaultInjector::kill_all_servers},
@@ -32,11 +32,17 @@ const std::array<FaultInjector::Fault, 15> FaultInjector::faults{{
     {"resume-server", 12, &FaultInjector::resume_drained_server, true},
     {"remove-server", 3, &FaultInjector::remove_server, true},
     {"replace-dead-server", 4, &FaultInjector::replace_dead_server, true},
+    {"slow-server", 3, &FaultInjector::slow_down_server, false, true},
+    {"slow-link", 2, &FaultInjector::delay_link, false, true},
+    {"lossy-link", 2, &FaultInjector::lose_packets, false, true},
+    {"restart-beside-dead-server", 3, &FaultInjector::restart_beside_dead_server, false, true},
 }};
 
-std::vector<std::string> list_fault_names() {
+std::vector<std::string> list_fault_names(bool includes_gray_faults) {
   std::vector<std::string> names;
-  for (const auto& fault : FaultInjector::faults) names.emplace_back(fault.name);
+  for (const auto& fault : FaultInjector::faults) {
+    if (includes_gray_faults || !fault.is_gray) names.emplace_back(fault.name);
+  }
   return names;
 }
 

@@ -20,7 +20,8 @@ inline constexpr std::uint32_t first_client_host = max_server_count;
 
 using FaultCounts = std::map<std::string, std::uint64_t>;
 
-[[nodiscard]] std::vector<std::string> list_fault_names();
+/// Each gray fault runs alone and takes about 10 s, so none is injected by default.
+[[nodiscard]] std::vector<std::string> list_fault_names(bool includes_gray_faults);
 
 /// Injects overlapping random faults, each of which ends after a random time, and one membership change at a
 /// time. At most failure_tolerance data directories are old or empty at once. Methods throw
@@ -48,9 +49,10 @@ class FaultInjector {
     /// Returns the affected hosts; none if the fault is impossible in the current state.
     Hosts (FaultInjector::*inject)();
     bool is_membership_change = false;
+    bool is_gray = false;
   };
-  static const std::array<Fault, 15> faults;
-  friend std::vector<std::string> list_fault_names();
+  static const std::array<Fault, 19> faults;
+  friend std::vector<std::string> list_fault_names(bool includes_gray_faults);
 
   Hosts kill_one_server();
   Hosts kill_minority();
@@ -62,6 +64,17 @@ class FaultInjector {
   Hosts partition_symmetrically();
   Hosts partition_asymmetrically();
   Hosts cut_off_client();
+  // Defined in gray_faults.cc. They first heal the cluster, and throw unless it works around the fault.
+  Hosts slow_down_server();
+  Hosts delay_link();
+  Hosts lose_packets();
+  Hosts restart_beside_dead_server();
+  [[nodiscard]] Hosts list_members() const;
+  Hosts impair_link(std::chrono::milliseconds delay, std::uint32_t percent);
+  /// Waits until every shard serves and `is_avoided` holds, and then lets the load run.
+  void require_recovery(std::string_view expectation,
+                        const std::function<bool(const ClusterStatus&)>& is_avoided);
+
   Hosts add_server();
   Hosts drain_server();
   Hosts resume_drained_server();

@@ -26,7 +26,7 @@ struct CampaignOptions {
   RoundOptions round{.server_count = 5,
                      .base_port = 16000,
                      .seed = read_random_seed() >> 32U,
-                     .fault_names = list_fault_names(),
+                     .fault_names = list_fault_names(/*includes_gray_faults=*/false),
                      .fault_seconds = 45,
                      .jobs_per_second = 400,
                      .renamer_count = 8};
@@ -47,7 +47,7 @@ void add_campaign_options(CLI::App& app, CampaignOptions& options) {
       ->check(CLI::IsMember(list_workload_names()));
   app.add_option("--fault", round.fault_names, "Faults to inject")
       ->delimiter(',')
-      ->check(CLI::IsMember(list_fault_names()));
+      ->check(CLI::IsMember(list_fault_names(/*includes_gray_faults=*/true)));
   app.add_option("--fault-seconds", round.fault_seconds, "Seconds of faults in each round")
       ->check(CLI::Range(1, 300));
   app.add_option("--rate", round.jobs_per_second, "Jobs per second of hot-directory and gather-crash")

@@ -79,6 +79,12 @@ void ControlledCluster::kill_servers(const std::vector<std::uint32_t>& servers) 
   }
 }
 
+void ControlledCluster::stop_server(std::uint32_t server) const {
+  std::vector<ServerProcess> processes;
+  processes.push_back(find_server(get_directory(server)));
+  take_value(stop_processes(processes));
+}
+
 void ControlledCluster::pause_server(std::uint32_t server) const {
   take_value(find_server(get_directory(server)).send_signal(SIGSTOP));
 }

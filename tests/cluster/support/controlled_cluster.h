@@ -30,6 +30,8 @@ class ControlledCluster {
   void kill_server(std::uint32_t server) const;
   /// Sends SIGKILL to all `servers` before it waits for any.
   void kill_servers(const std::vector<std::uint32_t>& servers) const;
+  /// Sends SIGTERM and waits for the exit.
+  void stop_server(std::uint32_t server) const;
   void pause_server(std::uint32_t server) const;
   void resume_server(std::uint32_t server) const;
   /// Starts a server that is not running. It does not wait until the server is up.

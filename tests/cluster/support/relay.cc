@@ -102,9 +102,19 @@ void Relay::copy_bytes(Pipe& pipe, Direction direction, int source, int destinat
   ++pipe.finished_thread_count;
 }
 
+void Relay::delay_direction(Direction direction, std::chrono::milliseconds delay, std::uint32_t percent) {
+  const std::scoped_lock lock{mutex_};
+  delays_[direction] = {delay, percent};
+}
+
 void Relay::wait_until_open(Direction direction) {
   std::unique_lock lock{mutex_};
   unblocked_.wait(lock, [&] { return is_stopping_ || !blocked_directions_.contains(direction); });
+  const auto delay = delays_.find(direction);
+  if (delay == delays_.end() || random_() % 100 >= delay->second.second) return;
+  const std::chrono::milliseconds duration = delay->second.first;
+  lock.unlock();
+  std::this_thread::sleep_for(duration);
 }
 
 }  // namespace fieldlock

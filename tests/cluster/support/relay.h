@@ -1,12 +1,16 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <cstdint>
 #include <list>
+#include <map>
 #include <mutex>
+#include <random>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "common/net/address.h"
 #include "common/net/descriptor.h"
@@ -36,6 +40,8 @@ class Relay {
   /// Calls nest: a direction is open again after as many calls of unblock_direction.
   void block_direction(Direction direction);
   void unblock_direction(Direction direction);
+  /// Holds `percent` of the reads in `direction` for `delay`, and the later bytes behind them.
+  void delay_direction(Direction direction, std::chrono::milliseconds delay, std::uint32_t percent);
 
  private:
   struct Route {
@@ -60,6 +66,9 @@ class Relay {
   std::mutex mutex_;
   std::condition_variable unblocked_;
   std::multiset<Direction> blocked_directions_;
+  std::map<Direction, std::pair<std::chrono::milliseconds, std::uint32_t>>
+      delays_;  ///< With their percentages.
+  std::minstd_rand random_;
   std::list<Route> routes_;
   std::atomic<bool> is_stopping_ = false;
   std::list<Pipe> pipes_;  ///< Used only by accept_thread_.
