@@ -14,7 +14,7 @@ set_tests_properties(Reproductions.remove PROPERTIES FIXTURES_CLEANUP installati
 
 file(GLOB names CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.py)
 list(TRANSFORM names REPLACE "\\.py$" "")
-list(REMOVE_ITEM names failing_disk harness lmdb_environment raw_session slow_syncs sqlite_hooks)
+list(REMOVE_ITEM names failing_disk harness lmdb_environment raw_session slow_syncs sqlite_hooks stress_support)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS manual.txt)
 file(STRINGS manual.txt manual_names)
 list(TRANSFORM manual_names REPLACE ":.*" "")
