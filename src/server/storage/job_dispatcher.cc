@@ -49,12 +49,14 @@ Action JobDispatcher::register_callback(Action on_done) {
   };
 }
 
-void JobDispatcher::dispatch_action(WorkerPool& pool, Action job, Action on_done) {
-  pool.submit([poster = poster_, job = std::move(job),
-               run_callback = register_callback(std::move(on_done))]() mutable {
-    job();
-    poster->post(std::move(run_callback));
-  });
+void JobDispatcher::dispatch_action(WorkerPool& pool, Action job, Action on_done, std::uint32_t queue_id) {
+  pool.submit(
+      [poster = poster_, job = std::move(job),
+       run_callback = register_callback(std::move(on_done))]() mutable {
+        job();
+        poster->post(std::move(run_callback));
+      },
+      queue_id);
 }
 
 }  // namespace fieldlock

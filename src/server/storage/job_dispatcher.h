@@ -22,17 +22,17 @@ class JobDispatcher {
   /// No job posts its callback after this call, so the event loop may end before the pools.
   void revoke_poster();
 
-  /// Calls `on_done` with the result of `job`, if it has one.
+  /// Calls `on_done` with the result of `job`, if it has one. See WorkerPool::submit for `queue_id`.
   template <class Job, class Callback>
-  void dispatch(WorkerPool& pool, Job job, Callback on_done) {
+  void dispatch(WorkerPool& pool, Job job, Callback on_done, std::uint32_t queue_id = 0) {
     using Result = std::invoke_result_t<Job&>;
     if constexpr (std::is_void_v<Result>) {
-      dispatch_action(pool, std::move(job), std::move(on_done));
+      dispatch_action(pool, std::move(job), std::move(on_done), queue_id);
     } else {
       auto result = std::make_shared<Result>();
       dispatch_action(
           pool, [result, job = std::move(job)]() mutable { *result = job(); },
-          [result, on_done = std::move(on_done)]() mutable { on_done(std::move(*result)); });
+          [result, on_done = std::move(on_done)]() mutable { on_done(std::move(*result)); }, queue_id);
     }
   }
 
@@ -47,7 +47,7 @@ class JobDispatcher {
 
   /// Returns an action that runs `on_done` unless the dispatcher is destroyed. Any thread may hold it.
   Action register_callback(Action on_done);
-  void dispatch_action(WorkerPool& pool, Action job, Action on_done);
+  void dispatch_action(WorkerPool& pool, Action job, Action on_done, std::uint32_t queue_id);
 
   std::shared_ptr<RevocablePoster> poster_;
   std::uint64_t job_count_ = 0;

@@ -160,11 +160,20 @@ std::optional<std::string> RocksDatabase::get(std::string_view key,
 
 void RocksDatabase::scan(std::string_view begin, std::string_view end, PairVisitor visit,
                          rocksdb::ReadOptions options) const {
-  if (begin >= end) return;
+  check(!scan_until_gap(begin, end, visit, std::move(options)),
+        "a scan without a limit of skipped keys is complete");
+}
+
+std::optional<std::string> RocksDatabase::scan_until_gap(std::string_view begin, std::string_view end,
+                                                         PairVisitor visit,
+                                                         rocksdb::ReadOptions options) const {
+  if (begin >= end) return std::nullopt;
   if (mode_ == Mode::salvage) options.readahead_size = 0;
   const auto own_snapshot = options.snapshot == nullptr ? take_snapshot() : nullptr;
   if (own_snapshot) options.snapshot = own_snapshot.get();
-  check_status(scan_range(*database_, std::move(options), begin, end, visit));
+  std::optional<std::string> resume_key;
+  check_status(scan_range(*database_, std::move(options), begin, end, visit, resume_key));
+  return resume_key;
 }
 
 // Damage that silently ends a forward scan hides the later pairs, which a backward scan reaches first.
@@ -272,12 +281,15 @@ std::uint64_t RocksDatabase::get_live_bytes() const {
   return byte_count;
 }
 
-std::uint64_t RocksDatabase::count_tombstones() const {
+RocksDatabase::KeyCounts RocksDatabase::count_keys() const {
   rocksdb::TablePropertiesCollection tables;
   check_status(database_->GetPropertiesOfAllTables(&tables));
-  std::uint64_t tombstone_count = 0;
-  for (const auto& [path, table] : tables) tombstone_count += table->num_deletions;
-  return tombstone_count;
+  KeyCounts counts;
+  for (const auto& [path, table] : tables) {
+    counts.entry_count += table->num_entries;
+    counts.tombstone_count += table->num_deletions;
+  }
+  return counts;
 }
 
 bool RocksDatabase::compact_all_tables() {

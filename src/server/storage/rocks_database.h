@@ -39,6 +39,11 @@ class RocksDatabase {
   /// Visits the pairs with begin <= key < end.
   void scan(std::string_view begin, std::string_view end, PairVisitor visit,
             rocksdb::ReadOptions options = {}) const;
+  /// Like scan, but stops after `options.max_skippable_internal_keys` consecutive deleted keys. It then
+  /// returns a key below which it has visited all pairs.
+  [[nodiscard]] std::optional<std::string> scan_until_gap(std::string_view begin, std::string_view end,
+                                                          PairVisitor visit,
+                                                          rocksdb::ReadOptions options) const;
   /// Counts the pairs with begin <= key < end by another method than scan, and reports corruption unless
   /// there are `expected_count`. `options` must have the snapshot that the scan read.
   void verify_pair_count(std::string_view begin, std::string_view end, std::uint64_t expected_count,
@@ -68,7 +73,11 @@ class RocksDatabase {
   /// Returns the size of the current tables, which excludes obsolete ones and the output of running
   /// compactions.
   [[nodiscard]] std::uint64_t get_live_bytes() const;
-  [[nodiscard]] std::uint64_t count_tombstones() const;
+  struct KeyCounts {
+    std::uint64_t entry_count = 0;  ///< With tombstones and overwritten values.
+    std::uint64_t tombstone_count = 0;
+  };
+  [[nodiscard]] KeyCounts count_keys() const;
 
   /// Returns when level 0 has room for another checkpoint, or automatic compaction is disabled.
   void wait_for_compaction() const;

@@ -41,7 +41,7 @@ struct RocksStore::State {
         database(directory,
                  make_rocks_options(options.cache_byte_count - max_filter_bytes, options.stagger_index)),
         space_manager(database, recovered, options.margin_bytes, options.reserve_path),
-        read_threads("store-read", options.read_thread_count, ThreadRole::worker) {}
+        read_threads(options.read_thread_count) {}
 
   CompletionPoster poster;
   std::size_t max_segment_bytes;
@@ -52,15 +52,14 @@ struct RocksStore::State {
   RecoveredStore recovered = recover_shards(database);
   SpaceManager space_manager;
   std::atomic<bool> has_deferred_damage = false;
-  ReadTimer read_timer;
   // The pools follow what their jobs use, so that they stop first.
-  WorkerPool read_threads;
+  ReadThreads read_threads;
   WorkerPool checkpoint_thread{"checkpoint", 1, ThreadRole::background};
   WorkerPool view_threads{"store-view", 4, ThreadRole::background};
   WorkerPool snapshot_read_threads{"snapshot-read", get_snapshot_thread_count(), ThreadRole::background};
   WorkerPool snapshot_write_thread{"snapshot-write", 1, ThreadRole::worker};
   RangeFilters filters{{&database, &checkpoint_thread, &view_threads, max_filter_bytes}, poster};
-  RocksReader reader{database, filters, read_threads, read_timer, poster};
+  RocksReader reader{database, filters, read_threads, poster};
   SnapshotContext snapshot_context{.database = &database,
                                    .read_threads = &snapshot_read_threads,
                                    .write_thread = &snapshot_write_thread,
@@ -91,7 +90,7 @@ RocksStore::~RocksStore() { state_->database.begin_shutdown(); }
 bool RocksStore::has_deferred_damage() const { return state_->has_deferred_damage; }
 
 void RocksStore::report_deferred_damage() {
-  state_->read_threads.submit([&directory = state_->database.get_directory()] {
+  state_->read_threads.point_reads.submit([&directory = state_->database.get_directory()] {
     report_storage_damage("store " + directory.string() + ": a scrub or a backup has found damage");
   });
 }
@@ -116,10 +115,10 @@ void RocksStore::scan(ShardId shard, std::string begin, std::string end, std::si
 
 std::unique_ptr<StoreReader> RocksStore::open_reader(CompletionPoster poster) {
   return std::make_unique<RocksReader>(state_->database, state_->filters, state_->read_threads,
-                                       state_->read_timer, std::move(poster));
+                                       std::move(poster));
 }
 
-Duration RocksStore::take_read_latency() { return state_->read_timer.take_latency(); }
+Duration RocksStore::take_read_latency() { return state_->read_threads.timer.take_latency(); }
 
 void RocksStore::write_checkpoint(std::vector<ShardCheckpoint> checkpoints, Action on_durable) {
   auto shared = std::make_shared<std::vector<ShardCheckpoint>>(std::move(checkpoints));
@@ -152,7 +151,7 @@ void RocksStore::open_view(ShardId shard, std::move_only_function<void(std::uniq
     return open_rocks_view(state.database, shard, state.view_threads, state.poster,
                            state.has_deferred_damage);
   };
-  state_->dispatcher.dispatch(state_->read_threads, std::move(open), std::move(on_open));
+  state_->dispatcher.dispatch(state_->read_threads.point_reads, std::move(open), std::move(on_open));
 }
 
 std::unique_ptr<SnapshotWriter> RocksStore::open_snapshot_writer(ShardId shard, std::uint64_t snapshot_id) {

@@ -14,7 +14,7 @@ namespace fieldlock {
 struct RocksStoreOptions {
   /// Bounds the cached data blocks, indexes and filters together.
   std::size_t cache_byte_count = std::size_t{256} << 20U;
-  unsigned read_thread_count = 4;
+  unsigned read_thread_count = 32;  ///< The most point reads in progress. Scans get a quarter as many.
   std::size_t max_snapshot_segment_bytes = std::size_t{128} << 20U;
   /// A checkpoint is written by one thread for each multiple of this size. Each thread adds a table to level
   /// 0, so only a checkpoint that has grown during a backlog should reach twice this size.

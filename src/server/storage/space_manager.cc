@@ -112,7 +112,25 @@ bool SpaceManager::is_compaction_useful() const {
     return database_.get_live_bytes() > last_compaction_.live_bytes + (last_compaction_.live_bytes / 4);
   if (has_room_to_compact_) return database_.get_oldest_visible_sequence() != last_compaction_.sequence;
   // After further deletes, the result may fit nevertheless.
-  return state_ != DiskState::full && database_.count_tombstones() > last_compaction_.tombstone_count;
+  return state_ != DiskState::full &&
+         database_.count_keys().tombstone_count > last_compaction_.tombstone_count;
+}
+
+// While deletes continue, a compaction would only compete with them, and soon be needed again.
+bool SpaceManager::has_dense_tombstones() {
+  constexpr std::chrono::seconds check_interval{12};  // Above the longest time between two checkpoints.
+  constexpr std::uint64_t min_tombstone_count = 100'000;
+  constexpr std::uint64_t density_divisor = 5;
+  constexpr std::uint64_t growth_divisor = 16;
+  if (!has_room_to_compact_ || Clock::now() < std::max(next_density_check_time_, last_compaction_.pause_end))
+    return false;
+  next_density_check_time_ = Clock::now() + check_interval;
+  const auto [entry_count, tombstone_count] = database_.count_keys();
+  const std::uint64_t earlier_count = std::exchange(checked_tombstone_count_, tombstone_count);
+  // An open snapshot keeps tombstones through a compaction.
+  return tombstone_count >= std::max(min_tombstone_count, entry_count / density_divisor) &&
+         tombstone_count <= earlier_count + (earlier_count / growth_divisor) &&
+         database_.get_oldest_visible_sequence() != last_compaction_.sequence;
 }
 
 void SpaceManager::reclaim_space() {
@@ -126,10 +144,10 @@ void SpaceManager::reclaim_space() {
     database_.merge_small_tables(std::max(
         available_bytes - std::min(available_bytes, compaction_min_available_bytes), small_table_bytes));
   }
-  if (database_.is_shutting_down() || !is_compaction_useful()) return;
+  if (database_.is_shutting_down() || !(is_compaction_useful() || has_dense_tombstones())) return;
   const Clock::time_point start_time = Clock::now();
   const std::uint64_t replaced_shard_count = replaced_shard_count_;
-  const std::uint64_t tombstone_count = database_.count_tombstones();
+  const std::uint64_t tombstone_count = database_.count_keys().tombstone_count;
   const std::uint64_t sequence = database_.get_oldest_visible_sequence();
   const bool has_succeeded = database_.compact_all_tables();
   const Clock::time_point end_time = Clock::now();

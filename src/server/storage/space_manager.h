@@ -13,7 +13,8 @@
 namespace fieldlock {
 
 /// Measures the space on a database's disk, and compacts the whole database to reclaim space when it is
-/// scarce. Each job has its own thread. journal/full-disk.md has the reasons for the rules.
+/// scarce, or to drop dense tombstones. Each job has its own thread. journal/full-disk.md has the reasons for
+/// the rules.
 class SpaceManager {
  public:
   /// See RocksStoreOptions for `margin_bytes` and `reserve_path`. Call RocksDatabase::begin_shutdown before
@@ -44,6 +45,8 @@ class SpaceManager {
   void measure_space();
   void reclaim_space();
   [[nodiscard]] bool is_compaction_useful() const;
+  /// Returns whether scans would skip many deleted keys, and the deletes have ended.
+  [[nodiscard]] bool has_dense_tombstones();
 
   RocksDatabase& database_;
   std::uint64_t margin_bytes_;
@@ -56,7 +59,10 @@ class SpaceManager {
   std::atomic<std::uint64_t> replaced_shard_count_ = 0;  ///< Of those that no full compaction has included.
 
   RemovedShards removed_shards_{database_};
-  FullCompaction last_compaction_;  ///< Only reclaim_thread_ uses it.
+  // Only reclaim_thread_ uses these.
+  FullCompaction last_compaction_;
+  Clock::time_point next_density_check_time_;
+  std::uint64_t checked_tombstone_count_ = 0;
   std::jthread measure_thread_;
   std::jthread reclaim_thread_;
 };
