@@ -36,6 +36,7 @@ struct Invocation {
   std::optional<std::uint32_t> gid;
   std::optional<std::vector<std::uint32_t>> supplementary_gids;
   std::optional<std::uint32_t> timeout_ms;
+  std::optional<std::uint32_t> max_entries_per_second;  ///< Of a tree command.
 
   [[nodiscard]] std::string get_config_path() const;
   [[nodiscard]] Cluster open_cluster(const ClusterOptions& options = {}) const;

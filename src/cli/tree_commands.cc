@@ -127,24 +127,35 @@ void define_du(const Command& command, DuArguments& arguments) {
 }  // namespace
 
 void add_tree_commands(CommandLine& command_line) {
+  const auto add_max_rate = [&invocation = command_line.get_invocation()](auto define) {
+    return [&invocation, define](const Command& command, auto& arguments) {
+      define(command, arguments);
+      command.add_parsed("--max-rate", "N", "Entries of a tree per second (default: unlimited)",
+                         [&invocation](const std::string& text) {
+                           invocation.max_entries_per_second =
+                               parse_integer("--max-rate", text, 1, 100'000'000);
+                         });
+    };
+  };
   command_line.add_call_command<LsArguments>(
       {"ls", section, "List directories, sorted by name", "ls -l /out\nls -R --json /out"}, run_ls,
-      define_ls);
+      add_max_rate(define_ls));
   command_line.add_call_command<DuArguments>(
       {"du", section, "Show the recursive bytes, files and subdirectories of directories", "du -d 1 /out"},
-      run_du, define_du);
+      run_du, add_max_rate(define_du));
   command_line.add_call_command<MutationArguments<Mkdir>>(
       {"mkdir", section, "Create directories",
        "mkdir -p /out/run1 /out/run2\nmkdir --fragments 64 --servers 8 /hot"},
       run_mutation<Mkdir>, define_mkdir);
   command_line.add_call_command<RmArguments>(
-      {"rm", section, "Remove files or whole trees", "rm /out/a.bam\nrm -rf /out/run1"}, run_rm, define_rm);
+      {"rm", section, "Remove files or whole trees", "rm /out/a.bam\nrm -rf /out/run1"}, run_rm,
+      add_max_rate(define_rm));
   command_line.add_call_command<MutationArguments<Chmod>>(
       {"chmod", section, "Set permission bits", "chmod 640 /out/a.bam\nchmod -R 750 /out"},
-      run_mutation<Chmod>, define_chmod);
+      run_mutation<Chmod>, add_max_rate(define_chmod));
   command_line.add_call_command<MutationArguments<Chown>>(
       {"chown", section, "Set the owner and the group", "chown 1000:100 /out/a.bam\nchown -R :100 /out"},
-      run_mutation<Chown>, define_chown);
+      run_mutation<Chown>, add_max_rate(define_chown));
 }
 
 }  // namespace fieldlock::cli

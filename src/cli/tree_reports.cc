@@ -5,20 +5,35 @@
 #include "cli/terminal_text.h"
 #include "cli/tree_row_printer.h"
 #include "cli/tree_walker.h"
+#include "common/base/check.h"
+#include "common/base/codec.h"
 
 namespace fieldlock::cli {
 namespace {
+
+template <class Row>
+Row decode_row(std::string_view data) {
+  std::optional<Row> row = decode<Row>(data);
+  if (!row) abort_with_message("a row that this process has encoded is well-formed");
+  return std::move(*row);
+}
+
+struct LsRow {
+  bool is_operand = false;
+  Attributes attributes;
+  std::optional<std::string> target;
+};
 
 struct LsReport {
   const LsArguments& arguments;
   bool is_json;
   TreeWalker& walker;
-  RowPrinter rows{walker, arguments.is_sorted};
+  RowPrinter rows{walker, arguments.is_sorted, std::bind_front(&LsReport::format_row, this)};
 
   [[nodiscard]] Groups get_groups() const { return arguments.is_long ? Groups::all : Groups::none; }
 
-  [[nodiscard]] std::string format_row(const std::string& path, bool is_operand, const Attributes& attributes,
-                                       const std::optional<std::string>& target) const {
+  [[nodiscard]] std::string format_row(const std::string& path, std::string_view data) const {
+    const auto [is_operand, attributes, target] = decode_row<LsRow>(data);
     if (is_json) return format_json_row(path, StatReply{attributes}, target);
     const bool shows_path = is_operand || arguments.is_recursive || arguments.paths.size() > 1;
     return fmt::format("{}{}{}\n", arguments.is_long ? format_long_columns(attributes) : "",
@@ -39,9 +54,7 @@ struct LsReport {
         co_return;
       }
     }
-    rows.add_row(entry,
-                 [this, is_operand = entry.depth == 0, attributes = entry.attributes, target](
-                     const std::string& path) { return format_row(path, is_operand, attributes, target); });
+    rows.add_row(entry, encode(LsRow{entry.depth == 0, entry.attributes, std::move(target)}));
   }
 
   Task<> visit_entry(TreeEntry entry) {
@@ -58,15 +71,16 @@ struct DuReport {
   const DuArguments& arguments;
   bool is_json;
   TreeWalker& walker;
-  RowPrinter rows{walker, arguments.is_sorted};
+  RowPrinter rows{walker, arguments.is_sorted, std::bind_front(&DuReport::format_row, this)};
 
-  void add_row(const TreeEntry& entry, const RecursiveTotals& totals) {
-    rows.add_row(entry, [this, totals](const std::string& path) {
-      return is_json ? format_json_row(path, TotalsReply{totals})
-                     : fmt::format("{}\t{}\t{}\t{}\n", totals.byte_count, totals.file_count,
-                                   totals.subdirectory_count, escape_for_terminal(path));
-    });
+  [[nodiscard]] std::string format_row(const std::string& path, std::string_view data) const {
+    const auto totals = decode_row<RecursiveTotals>(data);
+    return is_json ? format_json_row(path, TotalsReply{totals})
+                   : fmt::format("{}\t{}\t{}\t{}\n", totals.byte_count, totals.file_count,
+                                 totals.subdirectory_count, escape_for_terminal(path));
   }
+
+  void add_row(const TreeEntry& entry, const RecursiveTotals& totals) { rows.add_row(entry, encode(totals)); }
 
   Task<> visit_entry(TreeEntry entry) {
     if (entry.depth > 0 && entry.is_directory() && !co_await walker.refresh_entry(entry)) co_return;

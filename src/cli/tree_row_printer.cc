@@ -1,55 +1,48 @@
 #include "cli/tree_row_printer.h"
 
-#include <algorithm>
-#include <utility>
+#include <vector>
 
 namespace fieldlock::cli {
 
-void RowPrinter::add_row(const TreeEntry& entry, Formatter format_line) {
+void RowPrinter::add_row(const TreeEntry& entry, std::string data) {
   walker_->count_entry();
-  if (!is_sorted_) return walker_->print_output(format_line(entry.build_path()));
+  if (!is_sorted_) return walker_->print_output(format_line_(entry.build_path(), data));
   if (entry.parent == nullptr) {
-    format_operand_ = std::move(format_line);
+    operand_data_ = std::move(data);
     return;
   }
-  std::vector<Item>& items = items_[entry.parent->id];
-  items.push_back({entry.location.path, std::move(format_line), entry.id});
-  if (entry.is_directory()) items.push_back({entry.location.path + '/', nullptr, entry.id});
+  sorter_.add_row(entry.parent->id, {entry.location.path, std::move(data)});
+  if (entry.is_directory()) sorter_.add_row(entry.parent->id, {entry.location.path + '/', {}, entry.id});
 }
 
-std::vector<RowPrinter::Item> RowPrinter::take_items(std::uint64_t directory_id) {
-  auto node = items_.extract(directory_id);
-  if (node.empty()) return {};
-  std::ranges::sort(node.mapped(), std::greater{}, &Item::name);
-  return std::move(node.mapped());
-}
-
-void RowPrinter::print_sorted_rows(std::string operand_path) {
+void RowPrinter::print_sorted_rows(const std::string& operand_path) {
   struct Level {
-    std::vector<Item> items;
+    RowSorter::Cursor rows;
     std::size_t prefix_length = 0;
   };
-  std::string path = std::move(operand_path);
-  if (format_operand_) walker_->print_output(std::exchange(format_operand_, nullptr)(path));
+  std::string path = operand_path;
+  if (const auto data = std::exchange(operand_data_, std::nullopt))
+    walker_->print_output(format_line_(path, *data));
   if (!path.ends_with('/')) path += '/';
   std::vector<Level> levels;
-  levels.push_back({take_items(0), path.size()});
+  levels.push_back({sorter_.take_rows(0), path.size()});
   while (!levels.empty()) {
-    Level& level = levels.back();
-    if (level.items.empty()) {
+    const std::optional<RowSorter::Row> row = levels.back().rows.read_row();
+    if (!row) {
       levels.pop_back();
       continue;
     }
-    const Item item = std::move(level.items.back());
-    level.items.pop_back();
-    path.resize(level.prefix_length);
-    path += item.name;
-    if (item.format_line) {
-      walker_->print_output(item.format_line(path));
+    path.resize(levels.back().prefix_length);
+    path += row->name;
+    if (path.ends_with('/')) {
+      levels.push_back({sorter_.take_rows(row->entry_id), path.size()});
     } else {
-      levels.push_back({take_items(item.entry_id), path.size()});
+      walker_->print_output(format_line_(path, row->data));
     }
   }
+  if (sorter_.take_read_failure())
+    walker_->report_error(operand_path,
+                          {.message = "cannot read the temporary file of the sort; rows are missing"});
 }
 
 }  // namespace fieldlock::cli

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <cstdint>
 #include <functional>
-#include <map>
+#include <optional>
 #include <string>
-#include <vector>
+#include <string_view>
+#include <utility>
 
+#include "cli/row_sorter.h"
 #include "cli/tree_walker.h"
 
 namespace fieldlock::cli {
@@ -14,29 +15,24 @@ namespace fieldlock::cli {
 /// whose size does not depend on the lengths of the paths.
 class RowPrinter {
  public:
-  using Formatter = std::function<std::string(const std::string& path)>;
+  /// `data` is from add_row.
+  using Formatter = std::function<std::string(const std::string& path, std::string_view data)>;
 
-  RowPrinter(TreeWalker& walker, bool is_sorted) : walker_(&walker), is_sorted_(is_sorted) {}
+  RowPrinter(TreeWalker& walker, bool is_sorted, Formatter format_line)
+      : walker_(&walker), is_sorted_(is_sorted), format_line_(std::move(format_line)) {}
 
   /// The parent of `entry` must have a row, unless it is the operand.
-  void add_row(const TreeEntry& entry, Formatter format_line);
-  void print_sorted_rows(std::string operand_path);
+  void add_row(const TreeEntry& entry, std::string data);
+  void print_sorted_rows(const std::string& operand_path);
 
  private:
-  /// A row, or all rows below a directory. The latter sort as "name/", so "name.txt" precedes them.
-  struct Item {
-    std::string name;
-    Formatter format_line;  ///< Empty for the rows below a directory.
-    std::uint64_t entry_id = 0;
-  };
-
-  /// Removes the items of a directory, and returns them in descending order.
-  std::vector<Item> take_items(std::uint64_t directory_id);
-
   TreeWalker* walker_;
   bool is_sorted_;
-  Formatter format_operand_;
-  std::map<std::uint64_t, std::vector<Item>> items_;  ///< By TreeEntry::id of their directory.
+  Formatter format_line_;
+  std::optional<std::string> operand_data_;
+  /// By TreeEntry::id of the directory. All rows below a subdirectory sort as one row "name/", so "name.txt"
+  /// precedes them.
+  RowSorter sorter_;
 };
 
 }  // namespace fieldlock::cli

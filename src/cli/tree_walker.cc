@@ -1,7 +1,9 @@
 #include "cli/tree_walker.h"
 
+#include <algorithm>
 #include <cstdio>
 #include <ranges>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -72,6 +74,9 @@ TreeWalker::TreeWalker(const Invocation& invocation, Client client, std::string_
     : command_name_(command_name),
       is_json_(invocation.is_json),
       options_(invocation.get_call_options()),
+      entry_interval_(invocation.max_entries_per_second ? std::chrono::nanoseconds{std::chrono::seconds{1}} /
+                                                              *invocation.max_entries_per_second
+                                                        : std::chrono::nanoseconds{}),
       client_(std::move(client)),
       progress_(command_name, is_quiet) {}
 
@@ -127,6 +132,17 @@ Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups
   }
   co_await children.wait_for_tasks();
   co_return result;
+}
+
+void TreeWalker::count_entry() {
+  // Later entries make up for a sleep that takes too long, but not for a stall.
+  constexpr std::chrono::milliseconds max_credit{50};
+  ++entry_count_;
+  if (entry_interval_.count() == 0) return;
+  next_entry_time_ =
+      std::max(next_entry_time_, std::chrono::steady_clock::now() - max_credit) + entry_interval_;
+  std::this_thread::sleep_until(next_entry_time_);
+  progress_.update(entry_count_);
 }
 
 void TreeWalker::report_entry_error(const TreeEntry& entry, const Error& error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <coroutine>
 #include <cstdint>
 #include <functional>
@@ -107,7 +108,8 @@ class TreeWalker {
       report_entry_error(entry, result.error());
     }
   }
-  void count_entry() { ++entry_count_; }
+  /// Blocks while the count is ahead of Invocation::max_entries_per_second.
+  void count_entry();
   void report_entry_error(const TreeEntry& entry, const Error& error);
   void report_error(std::string_view path, const Error& error);
   void print_output(std::string_view text);
@@ -129,6 +131,8 @@ class TreeWalker {
   bool is_json_;
   bool prints_error_rows_ = false;
   CallOptions options_;
+  std::chrono::nanoseconds entry_interval_;  ///< Zero without a limit.
+  std::chrono::steady_clock::time_point next_entry_time_;
   CompletionQueue completions_;
   Client client_;
   ProgressDisplay progress_;

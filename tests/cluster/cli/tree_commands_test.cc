@@ -50,6 +50,14 @@ TEST_F(TreeCommands, MkdirCreatesAncestorsWithTheDefaultMode) {
   expect_failure({"mkdir", "-p", "/a/file/x/y"}, "ENOTDIR");
 }
 
+TEST_F(TreeCommands, MaxRateBoundsTheEntriesPerSecond) {
+  create_small_tree();
+  EXPECT_THAT(run_as(0, {"rm", "-r", "--max-rate", "0", "/tree"}).standard_error, HasSubstr("--max-rate"));
+  const auto start_time = std::chrono::steady_clock::now();
+  EXPECT_EQ(run_json({"rm", "-r", "--max-rate", "5", "/tree"})["entry_count"], 6);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 1s);
+}
+
 // The same lookup keeps rm_empties_moved_directory from recurring.
 TEST_F(TreeCommands, DoNotActBelowADirectoryWithoutSearchPermission) {
   expect_success({"mkdir", "-m", "744", "/top"});
