@@ -1,9 +1,17 @@
 #include "mount/operations/directory_stream.h"
 
+#include "common/base/free_memory.h"
 #include "mount/fuse/errors.h"
 #include "mount/fuse/request_wait.h"
 
 namespace fieldlock::mount {
+
+DirectoryStream::~DirectoryStream() {
+  constexpr std::size_t min_large_entry_count = 50'000;
+  if (entries_.size() < min_large_entry_count) return;
+  entries_.clear();
+  release_free_memory();
+}
 
 void DirectoryStream::rewind_stream() {
   entries_.clear();

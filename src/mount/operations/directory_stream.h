@@ -11,7 +11,7 @@ namespace fieldlock::mount {
 
 /// One open directory. It keeps the entries that it has listed, so that an offset names the same entry until
 /// the stream is rewound. The kernel serializes the reads of one stream.
-class DirectoryStream {
+class DirectoryStream {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
   struct Entry {
     std::string name;
@@ -21,6 +21,7 @@ class DirectoryStream {
 
   DirectoryStream(Client& client, ScanPredictor& scans, InodeId directory, CallOptions options)
       : client_(client), scans_(scans), directory_(directory), options_(std::move(options)) {}
+  ~DirectoryStream();
 
   void rewind_stream();
   /// Returns null at the end. "." and ".." come first. Throws std::system_error.
