@@ -84,6 +84,12 @@ bool is_lock_batch(const Exchange& exchange) {
   return call != nullptr && std::holds_alternative<FileLockBatch>(call->request);
 }
 
+/// A session that answers no recall for one lease loses its write lease.
+bool is_recall_answer(const Exchange& exchange) {
+  const auto* call = std::get_if<FileCall>(&exchange.call.body);
+  return call != nullptr && std::holds_alternative<RecallAnswer>(call->request);
+}
+
 /// Records that the copy in flight, if any, will not be answered.
 void abandon_copy(Exchange& exchange) {
   Mutation* mutation = find_mutation(exchange);
@@ -153,6 +159,7 @@ void CallTable::send_if_ready(Exchange& exchange) {
       now >= exchange.deadline || !channel_.get_server() || is_aborting_ || exchange.is_paced) {
     return;
   }
+  if (is_recall_answer(exchange)) return send(exchange);
   if (find_mutation(exchange) != nullptr && !channel_.ensure_recent_epoch()) return;
   if (!std::holds_alternative<FileLockCall>(exchange.call.body) && !channel_.ensure_send_window()) return;
   exchange.is_paced =

@@ -15,8 +15,12 @@ void ignore_result(const Result<FileResult>& /*result*/) {}
 
 }  // namespace
 
-ContentClient::ContentClient(SessionContext& context, CallTable& calls, MutationRunner run_mutation)
-    : context_(context), calls_(calls), run_mutation_(std::move(run_mutation)) {
+ContentClient::ContentClient(SessionContext& context, CallTable& calls, MutationRunner run_mutation,
+                             FailureDescriber describe_failure)
+    : context_(context),
+      calls_(calls),
+      run_mutation_(std::move(run_mutation)),
+      describe_failure_(std::move(describe_failure)) {
   calls_.get_channel().set_recall_handler(std::bind_front(&ContentClient::handle_recall, this));
 }
 
@@ -40,8 +44,7 @@ Task<> ContentClient::run_request(FileRequest request, CallOptions options, Call
   CallContext call{options.credentials, context_.get_time() + std::clamp(options.timeout, 0ms, max_timeout)};
   Exchange exchange{.call = {.body = FileCall{std::move(options.credentials), std::move(request)}}};
   co_await calls_.perform(exchange, call);
-  if (exchange.result == nullptr)
-    co_return callback(make_error(Status::retry, "no result within the timeout"));
+  if (exchange.result == nullptr) co_return callback(std::unexpected(describe_failure_(call)));
   FileResult result = std::get<FileResult>(std::move(*exchange.result));
   if (result.status != Status::ok) co_return callback(make_error(result.status));
   if (const auto* store = std::get_if<StoreDescription>(&result.reply))

@@ -14,7 +14,11 @@ class ContentClient final : public ContentCalls {
   /// Runs a mutation of an inode as a call of the session.
   using MutationRunner = std::function<void(InodeId, Operation, const CallOptions&, Callback<AnyReply>)>;
 
-  ContentClient(SessionContext& context, CallTable& calls, MutationRunner run_mutation);
+  /// Returns the error of a call that has ended without a result.
+  using FailureDescriber = std::function<Error(const CallContext&)>;
+
+  ContentClient(SessionContext& context, CallTable& calls, MutationRunner run_mutation,
+                FailureDescriber describe_failure);
 
   void change_contents(InodeId inode, ContentStep step, const CallOptions& options,
                        Callback<std::uint64_t> callback) override;
@@ -40,6 +44,7 @@ class ContentClient final : public ContentCalls {
   SessionContext& context_;
   CallTable& calls_;
   MutationRunner run_mutation_;
+  FailureDescriber describe_failure_;
   RecallHandler recall_handler_;
   absl::btree_map<InodeId, OpenFile> open_files_;
   Duration report_interval_{};  ///< Zero until a StoreDescription has arrived.

@@ -80,6 +80,12 @@ struct SessionCore::State {
     if (!selector.get_last_failure().empty()) error.message += "; " + selector.get_last_failure();
   }
 
+  [[nodiscard]] Error describe_failure(const CallContext& call) const {
+    Result<AnyReply> result = make_error(Status::retry);
+    describe_error(result, call);
+    return result.error();
+  }
+
   Task<> run_call(AnyRequest request, CallContext call, Callback<AnyReply> callback) {
     std::optional<client::MutationPlan> plan = client::plan_mutation(request);
     if (plan) file_locks.append_session_fences(call.lock_fences);
@@ -167,7 +173,8 @@ struct SessionCore::State {
   client::Reader reader;
   client::Mutator mutator;
   client::FileLockClient file_locks{context, calls};
-  client::ContentClient contents{context, calls, std::bind_front(&State::start_inode_mutation, this)};
+  client::ContentClient contents{context, calls, std::bind_front(&State::start_inode_mutation, this),
+                                 std::bind_front(&State::describe_failure, this)};
   bool is_closed = false;
   std::string_view rejection;  ///< Set during reject_calls.
   std::size_t remaining_release_count = 0;

@@ -7,6 +7,7 @@ target_link_libraries(fieldlock_simulation PUBLIC fieldlock_node fieldlock_clien
 add_executable(fieldlock-simulate main.cc)
 target_link_libraries(fieldlock-simulate PRIVATE fieldlock_simulation external::allocator link_time_optimization)
 
+add_subdirectory(content_protocol)
 add_single_threaded_test_suite(simulation_test fieldlock_simulation)
 add_subdirectory(maintenance)
 add_subdirectory(contents)

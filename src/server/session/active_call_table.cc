@@ -27,6 +27,12 @@ Duration get_frame_interval(const Session& session, const ActiveCall& call, Time
   return std::min((now - call.start_time) / frame_interval_latency_divisor, max_frame_interval);
 }
 
+bool is_lock_request(const Operation& operation) {
+  const auto* contents = std::get_if<ContentOperation>(&operation);
+  return contents != nullptr ? std::holds_alternative<AcquireLease>(contents->step)
+                             : std::holds_alternative<LockOperation>(operation);
+}
+
 }  // namespace
 
 ActiveCallTable::~ActiveCallTable() {
@@ -51,7 +57,7 @@ ActiveCall& ActiveCallTable::add_call(Session& session, Call& call, UserLoad& us
   active.refusal_time = active.start_time + std::min(timeout / 2, options_.admission.max_queue_duration);
   active.deadline = active.start_time + timeout;
   const auto* mutation = std::get_if<Mutation>(&call.body);
-  active.is_lock_request = mutation != nullptr && std::holds_alternative<LockOperation>(mutation->operation);
+  active.is_lock_request = mutation != nullptr && is_lock_request(mutation->operation);
   active.is_creation = mutation != nullptr && (std::holds_alternative<CreateOperation>(mutation->operation) ||
                                                std::holds_alternative<MkdirOperation>(mutation->operation) ||
                                                std::holds_alternative<SymlinkOperation>(mutation->operation));

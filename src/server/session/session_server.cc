@@ -171,7 +171,7 @@ class SessionServer::Components {
     } else if (status != Status::ok) {
       sessions_.send(session, CallResult{call.call_id, make_failure(call.body, status)});
     } else if (const auto* file_call = std::get_if<FileCall>(&call.body);
-               file_call != nullptr && writers_.record_call(*file_call)) {
+               file_call != nullptr && writers_.try_complete_call(*file_call)) {
       sessions_.send(session, CallResult{call.call_id, FileResult{}});
     } else {
       balancer_.record_call(session);

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration min_timeout_silence = 60s;
 constexpr Duration silent_client_lifetime = 1h;
 constexpr std::size_t max_silent_client_count = 65'536;
+constexpr std::size_t max_answer_credit = 65'536;
 
 }  // namespace
 
@@ -15,14 +16,14 @@ void WriterDirectory::add_session(const Session& session) {
   // A session that the server has closed itself is not removed.
   if (connections_.size() > 2 * sessions_.get_all().size())
     absl::erase_if(connections_,
-                   [&](const auto& element) { return sessions_.find(element.second) == nullptr; });
-  connections_[session.client.value_or(ClientId{})] = session.connection;
+                   [&](const auto& element) { return sessions_.find(element.second.id) == nullptr; });
+  connections_[session.client.value_or(ClientId{})] = {session.connection};
   silent_clients_.erase(session.client.value_or(ClientId{}));
 }
 
 void WriterDirectory::remove_session(const Session& session) {
   const auto position = connections_.find(session.client.value_or(ClientId{}));
-  if (position == connections_.end() || position->second != session.connection) return;
+  if (position == connections_.end() || position->second.id != session.connection) return;
   const TimePoint now = context_.scheduler.get_time();
   if (std::max(session.start_time, session.lease.renewal_time) <= now - min_timeout_silence) {
     if (silent_clients_.size() >= max_silent_client_count) {
@@ -34,7 +35,14 @@ void WriterDirectory::remove_session(const Session& session) {
   connections_.erase(position);
 }
 
-bool WriterDirectory::record_call(const FileCall& call) {
+bool WriterDirectory::try_complete_call(const FileCall& call) {
+  if (const auto* answer = std::get_if<RecallAnswer>(&call.request)) {
+    const auto connection = connections_.find(call.client);
+    if (connection == connections_.end() || connection->second.answer_credit == 0) return false;
+    --connection->second.answer_credit;
+    router_.send_notification(get_home_shard(answer->recall.inode), call);
+    return true;
+  }
   const auto* report = std::get_if<RetentionReport>(&call.request);
   if (report != nullptr) last_report_time_ = context_.scheduler.get_time();
   return report != nullptr && report->inodes.empty();
@@ -42,7 +50,7 @@ bool WriterDirectory::record_call(const FileCall& call) {
 
 Session* WriterDirectory::find_session(ClientId client) {
   const auto position = connections_.find(client);
-  Session* session = position != connections_.end() ? sessions_.find(position->second) : nullptr;
+  Session* session = position != connections_.end() ? sessions_.find(position->second.id) : nullptr;
   return session != nullptr && !session->is_closed ? session : nullptr;
 }
 
@@ -60,7 +68,11 @@ void WriterDirectory::answer_query(ShardId shard, const PresenceQuery& query) {
 
 bool WriterDirectory::try_handle(const HolderMessage& message) {
   if (const auto* recall = std::get_if<WriterRecall>(&message.body)) {
-    if (Session* session = find_session(recall->client)) sessions_.send(*session, recall->recall);
+    Session* session = find_session(recall->client);
+    if (session == nullptr) return true;
+    std::size_t& credit = connections_.at(recall->client).answer_credit;
+    credit = std::min(credit + 1, max_answer_credit);
+    sessions_.send(*session, recall->recall);
     return true;
   }
   const auto* query = std::get_if<PresenceQuery>(&message.body);

@@ -20,20 +20,26 @@ class WriterDirectory {
   void add_session(const Session& session);
   /// Follows the end of its connection.
   void remove_session(const Session& session);
-  /// Returns true for an empty RetentionReport, which concerns no authority.
-  [[nodiscard]] bool record_call(const FileCall& call);
+  /// Returns whether it has completed `call`, which then needs no admission. An overload must not make the
+  /// holder of a lease look silent.
+  [[nodiscard]] bool try_complete_call(const FileCall& call);
 
   /// Returns false if `message` is about grants.
   [[nodiscard]] bool try_handle(const HolderMessage& message);
 
  private:
+  struct Connection {
+    ConnectionId id{};
+    std::size_t answer_credit = 0;  ///< The RecallAnswers that the recalls to it still justify.
+  };
+
   [[nodiscard]] Session* find_session(ClientId client);
   void answer_query(ShardId shard, const PresenceQuery& query);
 
   ServerContext context_;
   Router& router_;
   SessionTable& sessions_;
-  absl::btree_map<ClientId, ConnectionId> connections_;  ///< The latest of each client.
+  absl::btree_map<ClientId, Connection> connections_;  ///< The latest of each client.
   /// The clients whose connection has timed out, so that they may be cut off, and when to forget each.
   absl::btree_map<ClientId, TimePoint> silent_clients_;
   TimePoint last_report_time_ = TimePoint::min();

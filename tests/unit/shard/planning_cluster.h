@@ -34,12 +34,15 @@ class PlanningCluster : public PlanInputs {
   /// Plans `operation` on the shard that owns `target`, and applies it.
   Plan execute(const Target& target, const Operation& operation) {
     ++allocated_number_;
-    const Mutation mutation{
-        .client = ClientId{1}, .credentials = credentials, .target = target, .operation = operation};
+    const Mutation mutation{.client = ClientId{1},
+                            .sequence = sequence,
+                            .credentials = credentials,
+                            .target = target,
+                            .operation = operation};
     ShardNamespace& space = get_namespace(get_shard(target));
     const LockOwner owner{space.locks};
     Planner planner{space, *this, owner, 0};
-    const MutationResult result = MutationPlanner{planner, mutation}.plan().value();
+    const MutationResult result = MutationPlanner{planner, mutation, staged_publication}.plan().value();
     planner.apply_local_steps();
     planner.get_workspace().commit();
     for (const auto& [shard, work] : planner.get_remote_work()) {
@@ -85,6 +88,8 @@ class PlanningCluster : public PlanInputs {
   Credentials credentials{.uid = 0, .gid = 0};
   bool has_cached_values = true;
   std::size_t restart_count = 0;
+  std::uint64_t sequence = 0;
+  const StagedPublication* staged_publication = nullptr;
 
  private:
   template <class TypedQuery>

@@ -7,7 +7,7 @@ FileService::FileService(TransactionEnvironment& environment, ObjectStore* store
     : context_(environment.context),
       space_(environment.space),
       options_(options),
-      store_(context_, environment.router, space_, store, location),
+      store_(context_, environment.router, space_, store, location, options.log_warning),
       nameless_files_(environment, recaller_, options.content_retention, options.contents) {}
 
 void FileService::start() {

@@ -23,6 +23,11 @@ bool has_dead_bytes(const Extent& extent) {
   return piece != nullptr && (piece->head_bytes != 0 || piece->tail_bytes != 0);
 }
 
+bool is_damaged(const MappedExtent& mapped) {
+  const auto* source = std::get_if<UnreadableSource>(&mapped.extent.source);
+  return source != nullptr && source->is_damaged;
+}
+
 std::uint64_t round_up(std::uint64_t offset, std::uint64_t step) { return (offset + step - 1) / step * step; }
 
 void end_page_at(MapPage& page, std::uint64_t end) {
@@ -174,6 +179,15 @@ void MapReader::sign_extents(InodeId inode, MapPage& page, bool is_trusted) {
 }
 
 Task<FileResult> MapReader::read_map(const FileCall& call, const MapRead& read) {
+  FileResult result = co_await read_page(call, read);
+  const auto* page = std::get_if<MapPage>(&result.reply);
+  // The object may have been replaced since the snapshot, or the store has sent wrong bytes once.
+  if (read.should_sign && page != nullptr && std::ranges::any_of(page->extents, is_damaged))
+    result = co_await read_page(call, read);
+  co_return result;
+}
+
+Task<FileResult> MapReader::read_page(const FileCall& call, const MapRead& read) {
   Workspace workspace{space_};
   auto snapshot =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return read_snapshot(rows, call, read); });

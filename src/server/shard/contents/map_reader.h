@@ -24,6 +24,7 @@ class MapReader {
         false;  ///< The page has no extent, and its chunks were only a part of those to read.
   };
 
+  Task<FileResult> read_page(const FileCall& call, const MapRead& read);
   [[nodiscard]] static std::expected<Snapshot, Status> read_snapshot(Workspace& rows, const FileCall& call,
                                                                      const MapRead& read);
   /// Extends `page`, which is one hole, to the next chunk that has a row.

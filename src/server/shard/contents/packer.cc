@@ -83,6 +83,7 @@ Task<> Packer::run_attempt(std::shared_ptr<Attempts> attempts) {
   StoreResult<> result = co_await store_.get_objects().put_object({name, {attempts->bytes}});
   --attempts->running_count;
   if (!result) {
+    store_.report_failure(result.error().message);
     if (attempts->running_count == 0) attempts->outcome.set(std::unexpected(std::move(result.error())));
   } else if (attempts->outcome.is_set()) {
     // Nothing else knows this name.

@@ -44,8 +44,9 @@ Task<Status> PublicationStager::find_blocks(InodeId inode, const Publication& pu
   }
   for (const auto& read : reads) {
     const StoreResult<std::string> last_byte = co_await read;
-    if (!last_byte && last_byte.error().kind != StoreErrorKind::not_found) co_return Status::retry;
     if (last_byte && last_byte->size() == 1) continue;
+    store_.report_failure(last_byte ? "a client's block has a wrong size" : last_byte.error().message);
+    if (!last_byte && last_byte.error().kind != StoreErrorKind::not_found) co_return Status::retry;
     context_.counters.record("contents.block_missing");
     co_return Status::no_data;
   }

@@ -1,5 +1,7 @@
 #include "server/shard/contents/shard_store.h"
 
+#include <fmt/format.h>
+
 #include "server/namespace/extent_rows.h"
 
 namespace fieldlock {
@@ -8,12 +10,18 @@ namespace {
 constexpr Duration probe_interval = 500ms;
 /// From the start of a successful probe. A store that is slower counts as not working.
 constexpr Duration probe_validity = 2s;
+constexpr Duration warning_interval = 1min;
 
 }  // namespace
 
 ShardStore::ShardStore(ServerContext context, Router& router, ShardNamespace& space, ObjectStore* store,
-                       const StoreLocation* location)
-    : context_(context), router_(router), space_(space), store_(store), location_(location) {
+                       const StoreLocation* location, void (*log_warning)(std::string_view))
+    : context_(context),
+      router_(router),
+      space_(space),
+      store_(store),
+      location_(location),
+      log_warning_(log_warning) {
   space_.has_store = store != nullptr;
 }
 
@@ -62,6 +70,14 @@ bool ShardStore::is_closed(Workspace& workspace, const ObjectKey& object) const 
   const MapState map = get_map_state(*row);
   if (id.generation != map.generation) return id.generation < map.generation;
   return map.holder == ClientId{} || id.publication < map.get_next_publication_number();
+}
+
+void ShardStore::report_failure(std::string_view message) {
+  const TimePoint now = context_.scheduler.get_time();
+  if (log_warning_ == nullptr || now < next_warning_time_) return;
+  next_warning_time_ = now + warning_interval;
+  log_warning_(
+      fmt::format("shard {} cannot publish contents: {}", std::to_underlying(space_.shard), message));
 }
 
 bool ShardStore::is_known_writable() {

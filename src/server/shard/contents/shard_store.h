@@ -23,7 +23,7 @@ class ShardStore {
 
   /// `store` and `location` are null if the cluster has no content store.
   ShardStore(ServerContext context, Router& router, ShardNamespace& space, ObjectStore* store,
-             const StoreLocation* location);
+             const StoreLocation* location, void (*log_warning)(std::string_view) = nullptr);
 
   /// Starts to read the epoch. The authority serves, and has a store.
   void start();
@@ -42,6 +42,9 @@ class ShardStore {
   /// Returns whether the store has recently accepted a PUT. It probes the store while callers keep asking.
   [[nodiscard]] bool is_known_writable();
 
+  /// Logs a failure of the store, at most once a minute.
+  void report_failure(std::string_view message);
+
  private:
   Task<> read_epoch();
   Task<> probe_store();
@@ -51,6 +54,8 @@ class ShardStore {
   ShardNamespace& space_;
   ObjectStore* store_;
   const StoreLocation* location_;
+  void (*log_warning_)(std::string_view);
+  TimePoint next_warning_time_ = TimePoint::min();
   NamespaceEpoch epoch_{};
   WaitQueue epoch_waiters_;
   std::uint64_t next_pack_index_ = 0;

@@ -1,0 +1,1 @@
+add_single_threaded_test_suite(content_protocol_test fieldlock_simulation)

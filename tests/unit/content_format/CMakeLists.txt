@@ -1,0 +1,1 @@
+add_single_threaded_test_suite(content_format_test fieldlock_content_format)
