@@ -13,3 +13,6 @@ target_link_libraries(maintenance_tree PRIVATE fieldlock_maintenance_client)
 
 add_executable(pad_store pad_store/main.cc)
 target_link_libraries(pad_store PRIVATE fieldlock_namespace external::allocator)
+
+add_executable(small_files small_files/main.cc)
+target_link_libraries(small_files PRIVATE fieldlock_client fieldlock_content_format)
