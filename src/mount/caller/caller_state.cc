@@ -244,6 +244,15 @@ std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inod
   return bytes.size() == byte_count ? std::optional{std::move(bytes)} : std::nullopt;
 }
 
+bool is_in_chown(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call || !call->has_native_number()) return false;
+#ifdef SYS_chown
+  if (call->number == SYS_chown || call->number == SYS_lchown) return true;
+#endif
+  return call->number == SYS_fchown || call->number == SYS_fchownat;
+}
+
 std::optional<mode_t> find_fchmod_mode(pid_t thread_id, InodeId inode) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call || !call->has_native_number()) return std::nullopt;

@@ -58,6 +58,9 @@ struct WriteCall {
                                                                  std::uint64_t offset, std::size_t byte_count,
                                                                  Duration timeout);
 
+/// Returns whether the thread is in a call of chown or one of its variants.
+[[nodiscard]] bool is_in_chown(pid_t thread_id);
+
 /// Returns the mode that the thread has passed to fchmod for `inode`, 0 if it is in another call, or nothing
 /// if its call cannot be read.
 [[nodiscard]] std::optional<mode_t> find_fchmod_mode(pid_t thread_id, InodeId inode);

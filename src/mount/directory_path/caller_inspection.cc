@@ -82,15 +82,6 @@ bool is_in_page_fault(pid_t thread_id) {
   return file.read_text().value_or("").starts_with("-1 ");
 }
 
-bool is_in_chown(pid_t thread_id) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  if (!call || !call->has_native_number()) return false;
-#ifdef SYS_chown
-  if (call->number == SYS_chown || call->number == SYS_lchown) return true;
-#endif
-  return call->number == SYS_fchown || call->number == SYS_fchownat;
-}
-
 std::optional<Allocation> find_allocation(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call || !call->has_native_number() || call->number != SYS_fallocate) return std::nullopt;

@@ -22,9 +22,6 @@ namespace fieldlock::mount {
 /// Returns whether the thread waits outside any system call, as in a page fault.
 [[nodiscard]] bool is_in_page_fault(pid_t thread_id);
 
-/// Returns whether the thread is in a call of chown or one of its variants.
-[[nodiscard]] bool is_in_chown(pid_t thread_id);
-
 /// Returns the arguments of the thread's call of fallocate.
 [[nodiscard]] std::optional<Allocation> find_allocation(pid_t thread_id);
 

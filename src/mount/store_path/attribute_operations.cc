@@ -9,11 +9,10 @@
 #include "mount/operations/lock_checks.h"
 #include "mount/operations/open_support.h"
 #include "mount/store_path/store_path.h"
+#include "mount/store_path/privilege_removal.h"
 
 namespace fieldlock::mount {
 namespace {
-
-constexpr std::uint32_t privilege_bits = setuid_bit | setgid_bit;
 
 Attributes get_reported_attributes(const Request& request, InodeId inode) {
   return request.file_system.nodes.access_node(inode, [](const Node& node) { return node.attributes; });
@@ -56,8 +55,10 @@ void truncate_file(const Request& request, InodeId inode, std::uint64_t size, co
   if (!has_handle) check_file_access(request, inode, options, write_access);
   const auto fences = confirm_write_fences(request, inode, info != nullptr ? *info : fuse_file_info{});
   const auto handle = has_handle ? std::optional{path.get_handle(info->fh).id} : std::nullopt;
-  const contents::FileState state = path.check_file_result(path.get_file(inode)->get_pages().truncate_file(
-      FileCaller{request}, options.credentials, handle, size, fences));
+  contents::FileState state;
+  run_clearing_privileges(request, inode, [&] {
+    state = path.check_file_result(path.get_file(inode)->get_pages().truncate_file(FileCaller{request}, options.credentials, handle, size, fences));
+  });
   Attributes attributes = get_reported_attributes(request, inode);
   apply_file_state(state, *attributes.size);
   attributes.size->size = size;
@@ -70,26 +71,10 @@ void truncate_file(const Request& request, InodeId inode, std::uint64_t size, co
 bool conflicts_with_writes(const AttributeChange& change) {
   const auto* chmod = std::get_if<Chmod>(&change);
   return std::holds_alternative<SetTimes>(change) ||
-         (chmod != nullptr && (chmod->mode & privilege_bits) != 0);
-}
-
-/// Before a write or an allocation, the kernel asks for the removal of setuid by a setattr without fields.
-/// The writer need not be the owner, and the change's publication removes it.
-bool is_privilege_removal(const Request& request, InodeId inode, const AttributeChange& change) {
-  const auto* chown = std::get_if<Chown>(&change);
-  return chown != nullptr && !chown->uid && !chown->gid && may_clear_privileges(request, inode) &&
-         get_store_path(request).is_open_for_writing(inode) &&
-         request.get_unchecked_options().credentials.uid !=
-             get_reported_attributes(request, inode).ownership->uid;
+         (chmod != nullptr && (chmod->mode & (setuid_bit | setgid_bit)) != 0);
 }
 
 }  // namespace
-
-bool may_clear_privileges(const Request& request, InodeId inode) {
-  const bool has_privileges = request.file_system.nodes.access_node(
-      inode, [](const Node& node) { return (node.attributes.ownership->mode & privilege_bits) != 0; });
-  return has_privileges && !is_root(request.get_unchecked_options().credentials);
-}
 
 void StorePath::prepare_status(const Request& /*request*/, const Attributes& attributes, bool /*is_lookup*/,
                                struct stat& status) {

@@ -11,6 +11,7 @@
 #include "mount/operations/lock_checks.h"
 #include "mount/operations/lock_operations.h"
 #include "mount/store_path/store_path.h"
+#include "mount/store_path/privilege_removal.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -40,13 +41,6 @@ void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes
                                  FileCaller{request}, handle.id, offset, max_bytes, is_direct_io(*info))));
 }
 
-/// Follows a change. Its publication clears setuid and setgid, which the caller's next stat must show.
-void publish_cleared_privileges(const Request& request, InodeId inode, const StoreHandle& handle) {
-  if (may_clear_privileges(request, inode))
-    get_store_path(request).check_file_result(
-        handle.file->get_pages().flush_handle(FileCaller{request}, handle.id, /*is_sync=*/true));
-}
-
 void handle_write(const Request& request, fuse_ino_t number, const char* bytes, std::size_t byte_count,
                   off_t offset, fuse_file_info* info) {
   page_cache::WriteRequest write{.offset = static_cast<std::uint64_t>(offset),
@@ -68,8 +62,7 @@ void handle_write(const Request& request, fuse_ino_t number, const char* bytes, 
   } else {
     if (write.is_direct) request.file_system.refresher.wait_for_ownership(inode);
     write.fences = confirm_write_fences(request, inode, *info);
-    path.check_file_result(handle.file->get_pages().write_bytes(caller, std::move(write)));
-    publish_cleared_privileges(request, inode, handle);
+    run_clearing_privileges(request, inode, [&] { path.check_file_result(handle.file->get_pages().write_bytes(caller, std::move(write))); });
   }
   fuse_reply_write(request.handle, byte_count);
 }
@@ -79,8 +72,10 @@ void handle_fallocate(const Request& request, fuse_ino_t number, int mode, off_t
   StorePath& path = get_store_path(request);
   const InodeId inode{number};
   const StoreHandle handle = path.resolve_handle(request, inode, info->fh);
-  path.check_file_result(handle.file->get_pages().allocate_range(
-      FileCaller{request}, handle.id, mode, offset, length, confirm_write_fences(request, inode, *info)));
+  const auto fences = confirm_write_fences(request, inode, *info);
+  run_clearing_privileges(request, inode, [&] {
+    path.check_file_result(handle.file->get_pages().allocate_range(FileCaller{request}, handle.id, mode, offset, length, fences));
+  });
   request.reply_ok();
 }
 

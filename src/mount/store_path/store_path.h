@@ -121,7 +121,4 @@ void add_store_file_operations(fuse_lowlevel_ops& operations);
 /// Lets the lookups, getattrs and access checks of the mount's own descriptors bypass the cluster.
 void add_own_operations(fuse_lowlevel_ops& operations);
 
-/// Returns whether a write by the caller of `request` clears setuid or setgid, by the last reported mode.
-[[nodiscard]] bool may_clear_privileges(const Request& request, InodeId inode);
-
 }  // namespace fieldlock::mount
