@@ -51,10 +51,13 @@ void check_owners(const Request& request, InodeId inode, const fuse_file_info& i
 /// Confirms the locks of those owners.
 void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
 
+/// Precedes a change of the kernel's pages of `inode`. An owner that has lost a lock reads those without a
+/// request, and must not see later bytes beside earlier ones. So this confirms the locks of every owner.
+void check_all_owners(const Request& request, InodeId inode);
 /// Follows a change of the locks of the owner of `lock`. It sends no message.
 void update_fence(const Request& request, const FileLock& lock);
-/// Precedes a change of contents. Like check_file_locks, but it also confirms the calling process's locks of
-/// other files. Returns the fences of all those.
+/// Precedes a change of contents. Like check_all_owners, but it also confirms the calling process's locks of
+/// other files. Returns the fences of those, and of the owners that check_owners selects.
 [[nodiscard]] std::vector<LockFence> confirm_write_fences(const Request& request, InodeId inode,
                                                           const fuse_file_info& info);
 /// Returns the fences of the owners under which `inode` may be written. It confirms none, and never waits.

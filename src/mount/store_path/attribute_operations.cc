@@ -8,8 +8,8 @@
 #include "common/protocol/permissions.h"
 #include "mount/operations/lock_checks.h"
 #include "mount/operations/open_support.h"
-#include "mount/store_path/store_path.h"
 #include "mount/store_path/privilege_removal.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -57,7 +57,8 @@ void truncate_file(const Request& request, InodeId inode, std::uint64_t size, co
   const auto handle = has_handle ? std::optional{path.get_handle(info->fh).id} : std::nullopt;
   contents::FileState state;
   run_clearing_privileges(request, inode, [&] {
-    state = path.check_file_result(path.get_file(inode)->get_pages().truncate_file(FileCaller{request}, options.credentials, handle, size, fences));
+    state = path.check_file_result(path.get_file(inode)->get_pages().truncate_file(
+        FileCaller{request}, options.credentials, handle, size, fences));
   });
   Attributes attributes = get_reported_attributes(request, inode);
   apply_file_state(state, *attributes.size);

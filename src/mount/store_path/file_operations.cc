@@ -10,8 +10,8 @@
 
 #include "mount/operations/lock_checks.h"
 #include "mount/operations/lock_operations.h"
-#include "mount/store_path/store_path.h"
 #include "mount/store_path/privilege_removal.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -36,7 +36,10 @@ void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes
                  fuse_file_info* info) {
   StorePath& path = get_store_path(request);
   const StoreHandle handle = path.resolve_handle(request, InodeId{inode}, info->fh);
-  if (info->fh != StorePath::own_handle) check_file_locks(request, InodeId{inode}, *info);
+  if (info->fh != StorePath::own_handle) {
+    check_file_locks(request, InodeId{inode}, *info);
+    if (!is_direct_io(*info)) check_all_owners(request, InodeId{inode});
+  }
   reply_with_slices(request, path.check_file_result(handle.file->get_pages().read_bytes(
                                  FileCaller{request}, handle.id, offset, max_bytes, is_direct_io(*info))));
 }
@@ -62,7 +65,9 @@ void handle_write(const Request& request, fuse_ino_t number, const char* bytes, 
   } else {
     if (write.is_direct) request.file_system.refresher.wait_for_ownership(inode);
     write.fences = confirm_write_fences(request, inode, *info);
-    run_clearing_privileges(request, inode, [&] { path.check_file_result(handle.file->get_pages().write_bytes(caller, std::move(write))); });
+    run_clearing_privileges(request, inode, [&] {
+      path.check_file_result(handle.file->get_pages().write_bytes(caller, std::move(write)));
+    });
   }
   fuse_reply_write(request.handle, byte_count);
 }
@@ -74,7 +79,8 @@ void handle_fallocate(const Request& request, fuse_ino_t number, int mode, off_t
   const StoreHandle handle = path.resolve_handle(request, inode, info->fh);
   const auto fences = confirm_write_fences(request, inode, *info);
   run_clearing_privileges(request, inode, [&] {
-    path.check_file_result(handle.file->get_pages().allocate_range(FileCaller{request}, handle.id, mode, offset, length, fences));
+    path.check_file_result(handle.file->get_pages().allocate_range(FileCaller{request}, handle.id, mode,
+                                                                   offset, length, fences));
   });
   request.reply_ok();
 }

@@ -15,16 +15,19 @@ namespace {
 OwnershipGroup read_ownership(const Request& request, InodeId inode, const CallOptions& options) {
   const Result<StatReply> reply = request.try_call_cluster(Stat{inode, Groups::ownership}, options);
   if (!has_status(reply, Status::stale)) return *check_result(reply).attributes.ownership;
-  return request.file_system.nodes.access_node(inode, [](const Node& node) { return *node.attributes.ownership; });
+  return request.file_system.nodes.access_node(inode,
+                                               [](const Node& node) { return *node.attributes.ownership; });
 }
 
 }  // namespace
 
 bool is_privilege_removal(const Request& request, InodeId inode, const AttributeChange& change) {
   const auto* chown = std::get_if<Chown>(&change);
-  if (chown == nullptr || chown->uid || chown->gid || !get_store_path(request).is_open_for_writing(inode)) return false;
+  if (chown == nullptr || chown->uid || chown->gid || !get_store_path(request).is_open_for_writing(inode))
+    return false;
   const CallOptions options = request.get_unchecked_options();
-  return !is_root(options.credentials) && options.credentials.uid != read_ownership(request, inode, options).uid &&
+  return !is_root(options.credentials) &&
+         options.credentials.uid != read_ownership(request, inode, options).uid &&
          !is_in_chown(request.deadline.caller_thread_id);
 }
 
