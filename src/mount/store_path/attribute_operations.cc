@@ -19,11 +19,17 @@ Attributes get_reported_attributes(const Request& request, InodeId inode) {
 }
 
 void apply_file_state(const contents::FileState& state, SizeGroup& group) {
-  group.size = state.size;
+  // With another size, `group` precedes a commit of this mount.
+  const bool is_newer = std::exchange(group.size, state.size) != state.size || state.has_unpublished_changes;
   group.summary.allocated_bytes = state.allocated_bytes;
-  if (!state.has_unpublished_changes) return;
+  if (!is_newer) return;
   group.mtime_ns = state.mtime_ns;
   group.ctime_ns = std::max(group.ctime_ns, state.mtime_ns);
+}
+
+bool has_new_truncation(const Request& request, InodeId inode, const std::shared_ptr<ForcedReply>& previous) {
+  const auto latest = request.find_forced_reply(inode);
+  return latest != previous && latest->is_truncation();
 }
 
 void reply_with_state(const Request& request, InodeId inode, std::optional<std::uint64_t> handle,
@@ -41,9 +47,16 @@ void reply_with_state(const Request& request, InodeId inode, std::optional<std::
   }
   file->record_caller(request.deadline.caller_thread_id);
   const auto id = handle.transform([&](std::uint64_t number) { return path.get_handle(number).id; });
-  if (const auto state =
-          path.check_file_result(file->get_pages().get_attributes(caller, id, *attributes.size)))
-    apply_file_state(*state, *attributes.size);
+  // During a truncation, the state has the kernel's old size and the new mtime.
+  std::optional<contents::FileState> state;
+  std::shared_ptr<ForcedReply> forced_reply;
+  do {
+    forced_reply = request.find_forced_reply(inode);
+    if (forced_reply && forced_reply->is_truncation())
+      forced_reply->wait_until_applied(request.deadline.caller_thread_id);
+    state = path.check_file_result(file->get_pages().get_attributes(caller, id, *attributes.size));
+  } while (has_new_truncation(request, inode, forced_reply) && !is_request_ending());
+  if (state) apply_file_state(*state, *attributes.size);
   reply_with_file_attributes(request, attributes);
 }
 
