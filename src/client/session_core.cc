@@ -114,8 +114,9 @@ struct SessionCore::State {
                             Callback<AnyReply> callback) {
     if (auto error = check_admission(options.credentials))
       return callback(std::unexpected(std::move(*error)));
-    tasks.spawn(run_inode_mutation(inode, std::move(operation),
-                                   start_call(options.credentials, options.timeout), std::move(callback)));
+    CallContext call = start_call(options.credentials, options.timeout);
+    call.lock_fences = options.lock_fences;
+    tasks.spawn(run_inode_mutation(inode, std::move(operation), std::move(call), std::move(callback)));
   }
 
   /// No caller can release the lock of an ended scope, so the session does.
