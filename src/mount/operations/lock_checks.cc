@@ -92,9 +92,9 @@ void check_file_locks(const Request& request, InodeId inode, const fuse_file_inf
                [&](const LockOwners::Owner& owner) { return confirm_locks(request, owner); });
 }
 
-void check_all_owners(const Request& request, InodeId inode) {
+void check_range_owners(const Request& request, InodeId inode) {
   for (const LockOwners::Owner& owner : request.file_system.lock_owners.list_owners(inode)) {
-    if (owner.fence) confirm_locks(request, owner);
+    if (owner.fence && owner.unlock.kind == FileLockKind::range) confirm_locks(request, owner);
   }
 }
 
@@ -117,7 +117,7 @@ std::vector<LockFence> confirm_write_fences(const Request& request, InodeId inod
     if (holds_lock) add_fence(fences, owner);
     return holds_lock;
   };
-  check_all_owners(request, inode);
+  check_range_owners(request, inode);
   check_owners(request, inode, info, confirm_owner);
   std::ranges::for_each(request.file_system.lock_owners.list_fenced_owners(request.deadline.caller_thread_id),
                         confirm_owner);

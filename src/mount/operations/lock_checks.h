@@ -52,12 +52,14 @@ void check_owners(const Request& request, InodeId inode, const fuse_file_info& i
 void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info);
 
 /// Precedes a change of the kernel's pages of `inode`. An owner that has lost a lock reads those without a
-/// request, and must not see later bytes beside earlier ones. So this confirms the locks of every owner.
-void check_all_owners(const Request& request, InodeId inode);
+/// request, and must not see later bytes beside earlier ones. So this confirms the locks of every owner
+/// of a range. An flock is exempt, because idle processes hold those for long.
+void check_range_owners(const Request& request, InodeId inode);
 /// Follows a change of the locks of the owner of `lock`. It sends no message.
 void update_fence(const Request& request, const FileLock& lock);
-/// Precedes a change of contents. Like check_all_owners, but it also confirms the calling process's locks of
-/// other files. Returns the fences of those, and of the owners that check_owners selects.
+/// Precedes a change of contents. Like check_file_locks and check_range_owners, but it also confirms the
+/// calling process's locks of other files. Returns the fences of those, and of the owners that check_owners
+/// selects.
 [[nodiscard]] std::vector<LockFence> confirm_write_fences(const Request& request, InodeId inode,
                                                           const fuse_file_info& info);
 /// Returns the fences of the owners under which `inode` may be written. It confirms none, and never waits.

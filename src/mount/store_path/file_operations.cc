@@ -38,7 +38,7 @@ void handle_read(const Request& request, fuse_ino_t inode, std::size_t max_bytes
   const StoreHandle handle = path.resolve_handle(request, InodeId{inode}, info->fh);
   if (info->fh != StorePath::own_handle) {
     check_file_locks(request, InodeId{inode}, *info);
-    if (!is_direct_io(*info)) check_all_owners(request, InodeId{inode});
+    if (!is_direct_io(*info)) check_range_owners(request, InodeId{inode});
   }
   reply_with_slices(request, path.check_file_result(handle.file->get_pages().read_bytes(
                                  FileCaller{request}, handle.id, offset, max_bytes, is_direct_io(*info))));
