@@ -13,6 +13,9 @@ namespace {
 /// A write call whose buffer maps its own file can wait for the page of a fill that waits for that call.
 constexpr Duration stalled_call_timeout = 10s;
 
+/// A stat must not wait out an outage of the store.
+constexpr Duration last_page_timeout = 1s;
+
 /// A short reply to a fill would lower `i_size`.
 void pad_slices(ByteSlices& slices, std::size_t length) {
   constexpr std::size_t block_size = std::size_t{1} << 20U;
@@ -96,6 +99,9 @@ ByteSlices LeasedFile::fill_pages(Call& call, HandleId handle, std::uint64_t off
       auto result = call.run_unlocked([&] { return contents_->read(offset, length, call.get_options()); });
       if (result || result.error().error_number != contents::lease_needed_error) {
         slices = check_result(std::move(result));
+      } else if (restoring_thread_id_ && grant_count_ == grant_number &&
+                 fill.pages.end > get_pages_from(get_size()).begin) {
+        slices = get_last_page_bytes(fill.pages, offset);
       } else {
         fill.is_outdated = true;
         use.reset();
@@ -144,6 +150,29 @@ bool LeasedFile::poll_fill_size(Call& call, std::uint64_t end) {
   if (!is_size_exact()) start_restoration(/*takes_inode_lock=*/false);
   call.wait_for_next_poll();
   return false;
+}
+
+void LeasedFile::read_last_page(Call& call) {
+  const std::uint64_t size = get_size();
+  const std::uint64_t length = size % kernel_.get_page_size();
+  const std::uint64_t grant_number = grant_count_;
+  WaitOptions wait = call.get_options();
+  wait.deadline = kernel_.get_time() + last_page_timeout;
+  auto result = length == 0 ? ByteSlices{}
+                            : call.run_unlocked([&] { return contents_->read(size - length, length, wait); });
+  if (grant_count_ != grant_number || lease_mode_ != LeaseMode::shared) return;
+  if (!result && result.error().error_number == contents::lease_needed_error)
+    return wait_for_new_lease(call, grant_number);
+  last_page_bytes_ = result ? std::make_unique<ByteSlices>(std::move(*result)) : nullptr;
+}
+
+// The kernel repeats a failed readahead for the one page that it needs.
+ByteSlices LeasedFile::get_last_page_bytes(Range pages, std::uint64_t offset) const {
+  if (offset >= get_size()) return {};
+  if (pages.begin != get_pages_from(get_size()).begin) throw_error(EIO, {});
+  if (!last_page_bytes_ || !*last_page_bytes_)
+    throw_error(EIO, "the objects of the file's last page are gone");
+  return **last_page_bytes_;
 }
 
 void LeasedFile::outdate_fills(Range pages) {

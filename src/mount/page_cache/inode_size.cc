@@ -144,12 +144,13 @@ std::uint64_t LeasedFile::observe_inode_size(OwnDescriptor& descriptor) {
 
 void LeasedFile::set_sentinel(bool ignores_limit) {
   thread_local std::mt19937_64 random{std::random_device{}()};
-  SentinelInputs inputs{.size = std::max(kernel_size_, get_size()),
-                        .page_size = kernel_.get_page_size(),
-                        .has_only_appenders = has_writer() && !has_handle([](const Handle& handle) {
-                                                return handle.is_readable || !handle.is_appending;
-                                              }),
-                        .random_number = random()};
+  SentinelInputs inputs{
+      .size = std::max(kernel_size_, get_size()),
+      .page_size = kernel_.get_page_size(),
+      .has_only_appenders =
+          has_writer() && !has_reader() &&
+          std::ranges::all_of(handles_, [](const auto& entry) { return entry.second.is_appending; }),
+      .random_number = random()};
   const auto add_limit = [&](std::optional<std::uint64_t> limit) {
     if (limit > inputs.size && !ignores_limit)
       inputs.size_limit = std::min(*limit, inputs.size_limit.value_or(*limit));
@@ -180,9 +181,18 @@ bool LeasedFile::advance_restoration(Call& call) {
   }
   if (descriptor_) observe_inode_size(*descriptor_);
   if (is_size_exact()) return true;
+  if (is_version_gone_) {
+    call.wait_for_change();
+    return false;
+  }
+  if (lease_mode_ == LeaseMode::shared && has_reader() && !last_page_bytes_) {
+    read_last_page(call);
+    return false;
+  }
   const std::uint64_t grant_number = grant_count_;
   const auto descriptor = get_descriptor(call);
-  if (grant_count_ != grant_number || !has_lease(get_page_mode()) || restoring_thread_id_) return false;
+  if (grant_count_ != grant_number || !has_lease(get_page_mode()) || restoring_thread_id_ || is_version_gone_)
+    return false;
   observe_inode_size(*descriptor);
   if (running_call_ && running_call_->kind == RunningCall::Kind::forced_reply) start_lock_probe();
   if (running_call_ || revocation_count_ != 0) {

@@ -86,7 +86,7 @@ LeasedFile::PendingHandle::PendingHandle(LeasedFile& file, const Credentials& cr
     : file_(file), is_writable_(is_writable) {
   if (!file_.contents_) file_.attach_contents(file_.mount_.get_contents(file_.inode_));
   id_ = file_.contents_->open_handle(credentials, is_writable);
-  file_.last_credentials_ = credentials;
+  if (!is_writable || !file_.has_reader()) file_.last_credentials_ = credentials;
   ++file_.pending_handle_count_;
   if (is_writable_) ++file_.pending_writer_count_;
 }
@@ -105,7 +105,7 @@ HandleId LeasedFile::PendingHandle::add_to_file(int flags, pid_t thread_id) {
                   .is_writable = is_writable_,
                   .is_appending = (flags & O_APPEND) != 0,
                   .size_limit = is_writable_ ? file_.kernel_.read_file_size_limit(thread_id) : std::nullopt});
-  if (is_writable_) ++file_.writer_count_;
+  file_.count_handle(file_.handles_.at(id_), 1);
   is_added_ = true;
   return id_;
 }
@@ -127,9 +127,8 @@ FileResult<HandleId> LeasedFile::open_handle(const Caller& caller, const Credent
     // A new exclusive lease is current by itself.
     if (lease_mode_ == LeaseMode::exclusive || !is_writable)
       check_result(call.run_unlocked([&] { return contents_->refresh(published, caller.wait); }));
-    const LeaseMode mode = is_writable ? LeaseMode::exclusive : get_page_mode();
-    const LeaseUse use{*this, mode};
     const LeaseMode min_mode = is_writable ? LeaseMode::exclusive : LeaseMode::shared;
+    const LeaseUse use{*this, std::max(min_mode, get_page_mode())};
     restore_size(call, min_mode);
     // A running append could copy its bytes into a page of the new handle, and a write of the new handle
     // could be taken for an append.
@@ -159,7 +158,7 @@ HandleId LeasedFile::open_created_file(const Caller& caller, const Credentials& 
 void LeasedFile::close_handle(HandleId handle) {
   if (handle == own_handle) return;
   const std::scoped_lock lock{mutex_};
-  if (get_handle(handle).is_writable) --writer_count_;
+  count_handle(get_handle(handle), -1);
   handles_.erase(handle);
   release_unused_resources();
   contents_->close_handle(handle);
@@ -173,6 +172,7 @@ void LeasedFile::release_unused_resources() {
       recall_count_ == 0) {
     contents_->release_lease();
     lease_mode_ = LeaseMode::shared;
+    last_page_bytes_.reset();
     release_time_ = kernel_.get_time();
   }
   if (!handles_.empty() || pending_handle_count_ != 0) return;
@@ -207,17 +207,10 @@ const LeasedFile::Handle& LeasedFile::get_handle(HandleId handle) {
   return entry->second;
 }
 
-bool LeasedFile::has_handle(absl::FunctionRef<bool(const Handle&)> predicate) const {
-  return std::ranges::any_of(handles_, [&](const auto& entry) { return predicate(entry.second); });
-}
-
-bool LeasedFile::has_reader() const {
-  return has_handle([](const Handle& handle) { return handle.is_readable; });
-}
-
-bool LeasedFile::may_have_dirty_pages() const {
-  return has_writer() &&
-         has_handle([](const Handle& handle) { return handle.is_readable && handle.is_writable; });
+void LeasedFile::count_handle(const Handle& handle, int increment) {
+  if (handle.is_readable) reader_count_ += increment;
+  if (handle.is_writable) writer_count_ += increment;
+  if (handle.is_readable && handle.is_writable) read_write_count_ += increment;
 }
 
 // --- The lease
@@ -247,11 +240,12 @@ void LeasedFile::wait_for_lease(Call& call, LeaseMode mode) {
 void LeasedFile::wait_for_new_lease(Call& call, std::uint64_t grant_number) {
   if (grant_count_ != grant_number || lease_mode_ == LeaseMode::none) return;
   // The lease that attach_contents found may have been under a recall of an earlier cache.
-  if (recall_count_ == 0 && resident_pages_.get_intersection(get_pages_from(0)).empty() && !has_writer() &&
+  if (recall_count_ == 0 && !resident_pages_.intersects_range(get_pages_from(0)) && !has_writer() &&
       contents_->get_state().lease_mode == LeaseMode::none) {
     lease_mode_ = LeaseMode::none;
     return;
   }
+  if (!std::exchange(is_version_gone_, true)) condition_.notify_all();
   call.wait_for_change();
 }
 
@@ -260,6 +254,8 @@ void LeasedFile::handle_grant(LeaseMode mode) {
   lease_mode_ = mode;
   grant_time_ = kernel_.get_time();
   ++grant_count_;
+  is_version_gone_ = false;
+  last_page_bytes_.reset();
   release_unused_resources();
   condition_.notify_all();
 }
@@ -295,7 +291,8 @@ void LeasedFile::give_up_lease(Call& call, contents::RecallCause cause) {
       return use.first < end_number && use.second <= lease_mode_;
     };
     const bool has_waited = std::ranges::any_of(uses_, is_earlier_use);
-    call.wait_for(lease_use_timeout, [&] { return std::ranges::none_of(uses_, is_earlier_use); });
+    call.wait_for(lease_use_timeout,
+                  [&] { return is_version_gone_ || std::ranges::none_of(uses_, is_earlier_use); });
     if (cause == contents::RecallCause::remote_writer &&
         (has_waited || kernel_.get_time() < grant_time_ + min_hold_time))
       call.run_unlocked([] { std::this_thread::sleep_for(min_hold_time); });

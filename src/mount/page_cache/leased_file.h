@@ -209,10 +209,10 @@ class LeasedFile final : public CachedFile,
   // leased_file.cc: handles and the lease.
   void attach_contents(std::unique_ptr<FileContents> contents);
   const Handle& get_handle(HandleId handle);
-  [[nodiscard]] bool has_handle(absl::FunctionRef<bool(const Handle&)> predicate) const;
+  void count_handle(const Handle& handle, int increment);
   [[nodiscard]] bool has_writer() const { return writer_count_ != 0; }
-  [[nodiscard]] bool has_reader() const;
-  [[nodiscard]] bool may_have_dirty_pages() const;
+  [[nodiscard]] bool has_reader() const { return reader_count_ != 0; }
+  [[nodiscard]] bool may_have_dirty_pages() const { return read_write_count_ != 0; }
   void release_unused_resources();
   /// Returns the mode that permits pages in the kernel.
   [[nodiscard]] LeaseMode get_page_mode() const;
@@ -270,6 +270,9 @@ class LeasedFile final : public CachedFile,
   /// Returns whether `i_size` permits a reply to a fill that ends at `end`. Otherwise, it waits briefly.
   bool poll_fill_size(Call& call, std::uint64_t end);
   void outdate_fills(Range pages);
+  void read_last_page(Call& call);
+  /// For a fill that a restoration waits for, if the lease's objects are gone.
+  [[nodiscard]] ByteSlices get_last_page_bytes(Range pages, std::uint64_t offset) const;
   template <class Value>
   Value read_under_lease(Call& call, absl::FunctionRef<FileResult<Value>()> read);
 
@@ -298,18 +301,21 @@ class LeasedFile final : public CachedFile,
 
   // Handles.
   absl::flat_hash_map<HandleId, Handle> handles_;
+  int reader_count_ = 0;
   int writer_count_ = 0;
+  int read_write_count_ = 0;  ///< They count in both of the above.
   int pending_handle_count_ = 0;
   int pending_writer_count_ = 0;
-  Credentials last_credentials_;
+  Credentials last_credentials_;  ///< For the handles of its own. A writer may lack the permission to read.
   pid_t last_writer_thread_id_ = 0;
   /// Until the kernel has applied the reply to CREATE, whose caller holds the lock of this directory.
   std::optional<InodeId> creation_directory_;
 
   // The lease.
   LeaseMode lease_mode_ = LeaseMode::none;
-  bool is_draining_ = false;  ///< A recall has stopped serving requests.
-  int recall_count_ = 0;      ///< Those in progress.
+  bool is_draining_ = false;      ///< A recall has stopped serving requests.
+  bool is_version_gone_ = false;  ///< A read has failed under this lease, so a recall follows.
+  int recall_count_ = 0;          ///< Those in progress.
   std::uint64_t grant_count_ = 0;
   std::uint64_t refusal_count_ = 0;
   FileError last_refusal_;
@@ -340,6 +346,10 @@ class LeasedFile final : public CachedFile,
   std::optional<std::uint64_t> ambiguous_position_;
   std::optional<pid_t> restoring_thread_id_;
   std::optional<std::uint64_t> restoration_size_;  ///< Nothing once another change has replaced it.
+  /// A restoration waits for the fill of the last page, and a recall for that restoration. So these bytes are
+  /// read before it, in case the objects of a shared lease are deleted meanwhile. Null if that read has
+  /// failed.
+  std::optional<std::unique_ptr<ByteSlices>> last_page_bytes_;
   int restoration_task_count_ = 0;
   int locked_restoration_task_count_ = 0;
   std::uint64_t restoration_failure_count_ = 0;

@@ -420,6 +420,19 @@ TEST_F(CachedFileTest, FillWaitsForADecreaseByTruncationButNotForAGrowth) {
   EXPECT_EQ(fill_page(handle, 0), pad_page("aa"));
 }
 
+// The recall that follows the deletion waits for the restoration, which waits for the fill.
+TEST_F(CachedFileTest, RestorationEndsIfTheObjectsOfTheLastPageAreDeleted) {
+  const HandleId handle = open_file("aabb", O_RDONLY);
+  change_elsewhere("cc", RecallCause::newer_version);
+  host_.access_state([](HostState& state) { state.locked_pages.insert_range({0, 1}); });
+  auto result = start_request([&] { return file_->refresh_contents(make_caller(), handle); });
+  host_.wait_for_event("truncate");
+  set_state(&HostState::are_objects_deleted, true);
+  EXPECT_EQ(fill_page(handle, 0), pad_page("cc"));
+  set_state(&HostState::locked_pages, {});
+  EXPECT_TRUE(result.get());
+}
+
 TEST_F(CachedFileTest, InterruptedTruncationStillReachesTheKernel) {
   const HandleId handle = open_file("aabb", O_RDWR);
   set_state(&HostState::flush_error_number, EINTR);

@@ -46,6 +46,7 @@ struct HostState {
   bool grants_leases = true;
   bool has_buffer_space = true;
   bool is_read_delayed = false;
+  bool are_objects_deleted = false;
   int flush_error_number = 0;
   std::uint64_t handle_count = 0;
 
@@ -169,6 +170,10 @@ class FakeHost final : public Kernel {
       const std::uint64_t size = host_.file_.lock()->get_entry_size({.thread_id = ::gettid()});
       host_.access_state([&](HostState& state) {
         if (state.discarded_restoration_count-- <= 0) state.inode_size = size;
+        state.events.emplace_back("truncate");
+      });
+      host_.wait_until([&](const HostState& state) {
+        return !state.locked_pages.intersects_range({size / page_size, (size / page_size) + 1});
       });
       return {};
     }
@@ -223,6 +228,8 @@ class FakeHost final : public Kernel {
     }
     FileResult<ByteSlices> read(std::uint64_t offset, std::size_t length,
                                 const WaitOptions& /*wait*/) override {
+      if (host_.get_state().are_objects_deleted)
+        return std::unexpected(FileError{contents::lease_needed_error, "gone"});
       const std::string all_bytes = host_.get_state().bytes;
       const SharedBytes bytes = share_bytes(all_bytes.substr(std::min(offset, all_bytes.size()), length));
       host_.add_event("read");
