@@ -10,7 +10,7 @@ With --control, step 3 sends a ReadCall for the size group instead.
 import sys
 
 from harness import capture_result, check_condition, fieldlock, run_reproduction
-from raw_session import CALL_INDEX, RawSession, RawUser, encode_fields
+from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 READ_CALL_INDEX, CONTENT_CALL_INDEX, USAGE_READ_INDEX, SIZE_GROUP = 0, 11, 3, 8
 FILE_SIZE = 12345
@@ -32,7 +32,7 @@ def run_usage_read(deployment):
         body = (CONTENT_CALL_INDEX, USAGE_READ_INDEX, 1, inode, 0)
     with RawSession(raw_user) as session:
         session.exchange_hello()
-        session.send_frame(encode_fields(CALL_INDEX, 1, 20000, *body, 0))
+        session.send_frame(encode_fields(CALL_INDEX, 1, 20000, *body, *CALL_END))
         while not raw_user.answer_count:
             reply = session.receive_frame()
     check_condition(encode_fields(FILE_SIZE) not in reply,

@@ -14,7 +14,7 @@ import threading
 import time
 
 from harness import capture_result, check_condition, fieldlock, make_unknown_outcome_error, run_reproduction
-from raw_session import CALL_INDEX, RawSession, RawUser, encode_fields
+from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 MUTATION_INDEX, RENAME_INDEX = 1, 6
 EPOCH_LEAD = 0 if "--control" in sys.argv else 480
@@ -27,7 +27,7 @@ def send_renames(raw_user, directories, observed_epochs):
         session.send_frame(b"".join(
             encode_fields(CALL_INDEX, sequence, 1000, MUTATION_INDEX, session.client_id, sequence, 0,
                           session.request_epoch + EPOCH_LEAD, False, 1000, 1000, 0, 0, directory, source,
-                          RENAME_INDEX, directory, destination, False, False, 0, False, False, 0, 0, False, 0)
+                          RENAME_INDEX, directory, destination, False, False, 0, False, False, 0, 0, False, *CALL_END)
             for sequence, (directory, source, destination) in
             enumerate(((directory, *names) for directory in directories for names in ("ab", "ba")), 1)))
         session.discard_frames(0.3)

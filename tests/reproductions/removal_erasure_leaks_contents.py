@@ -13,7 +13,7 @@ import threading
 import time
 
 from harness import capture_result, check_condition, run_reproduction, wait_until
-from raw_session import CALL_INDEX, RawSession, RawUser, encode_fields
+from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 CONTENT_CALL_INDEX, IDENTITY_READ_INDEX, REMOVAL_ERASURE_INDEX = 11, 0, 5
 SUPERSEDED_CAUSE = 1
@@ -28,7 +28,7 @@ def send_erasures(raw_user, inodes, stop_event):
         call_id = 0
         while not stop_event.is_set():
             call_id += 1
-            session.send_frame(encode_fields(CALL_INDEX, call_id, 5000, CONTENT_CALL_INDEX, *request, 0))
+            session.send_frame(encode_fields(CALL_INDEX, call_id, 5000, CONTENT_CALL_INDEX, *request, *CALL_END))
             session.discard_frames(0.005)
 
 

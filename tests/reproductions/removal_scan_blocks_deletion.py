@@ -12,7 +12,7 @@ import threading
 import time
 
 from harness import capture_result, check_condition, measure_duration_s, run_reproduction, wait_until
-from raw_session import CALL_INDEX, RawSession, RawUser, encode_fields
+from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 SHARD_COUNT = 32
 CONTENT_CALL_INDEX, IDENTITY_READ_INDEX, REMOVAL_SCAN_INDEX = 11, 0, 4
@@ -29,7 +29,7 @@ def send_scans(raw_user, stop_event):
                 call_id += 1
                 scan = REMOVAL_SCAN_INDEX, shard, 1, 2**63, 0
                 request = (IDENTITY_READ_INDEX,) if "--control" in sys.argv else scan
-                frame += encode_fields(CALL_INDEX, call_id, 5000, CONTENT_CALL_INDEX, *request, 0)
+                frame += encode_fields(CALL_INDEX, call_id, 5000, CONTENT_CALL_INDEX, *request, *CALL_END)
             session.send_frame(frame)
             session.discard_frames(0.02)
 

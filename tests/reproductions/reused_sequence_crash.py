@@ -14,7 +14,7 @@ import sys
 import time
 
 from harness import capture_result, check_condition, fieldlock, run_reproduction
-from raw_session import CALL_INDEX, RawSession, RawUser, encode_fields
+from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 MUTATION_INDEX, RENAME_INDEX = 1, 6
 FILE_COUNT = 900  # Of each source directory.
@@ -37,7 +37,7 @@ def send_renames(raw_user, sources, destinations, is_reused):
                         session.client_id, sequence, 0, session.request_epoch, False, 1000, 1000, 0, 0,
                         directory, f"f{index}",
                         RENAME_INDEX, random.choice(destinations), "target", False, False, 0, False, False, 0,
-                        0, False, 0)
+                        0, False, *CALL_END)
                 session.send_frame(frame)
                 session.discard_frames(0.005)
         session.discard_frames(0.3)

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from harness import capture_result, check_condition, run_reproduction
-from raw_session import CALL_INDEX, RawSession, RawUser, encode_fields
+from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 READ_CALL_INDEX, RENEW_LEASE_INDEX, XATTR_GROUP = 0, 2, 4
 MAX_GROWTH_MIB = 640
@@ -27,7 +27,7 @@ def leave_replies_unread(deployment):
         inode = admin.create("/file")
         admin.setxattr(inode, "user.key", bytes(300))
     body = (READ_CALL_INDEX, 1000, 1000, 0, inode, 0, XATTR_GROUP, 1, "user.key", 0, 0, 0, 0, 0, 0)
-    frame = b"".join(encode_fields(CALL_INDEX, call_id, 20000, *body, 0) for call_id in range(1, 501))
+    frame = b"".join(encode_fields(CALL_INDEX, call_id, 20000, *body, *CALL_END) for call_id in range(1, 501))
     sessions = [RawSession(raw_user) for _ in range(20)]
     for session in sessions:
         session.exchange_hello()
