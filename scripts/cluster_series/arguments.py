@@ -47,6 +47,9 @@ def find_run_error(series: argparse.Namespace, options: argparse.Namespace, runs
         "the second of a fault must be at least 1 and below --duration": any(
             second is not None and not 1 <= second < options.duration for second in fault_seconds
         ),
+        "--mount-count needs a content store, as in --init-flag=--store=URL": options.mount_count
+        and not series.config
+        and not any(flag.startswith("--store") for flag in options.init_flag),
         "--wipe-count needs --restart-all-at": options.wipe_count and not options.restart_all_at,
         "--echo, --fill, --compact and faults of servers need --servers": series.config and needs_servers,
         "--reuse-cluster needs a previous run with a cluster": options.reuse_cluster and not has_previous_cluster,

@@ -22,6 +22,9 @@ def read_machine_counters() -> Counters:
     return {
         "seconds": time.monotonic(),
         "busy_seconds": (sum(ticks[:3]) + sum(ticks[5:7])) / tick_rate,
+        "user_seconds": sum(ticks[:2]) / tick_rate,
+        "idle_seconds": ticks[3] / tick_rate,
+        "disk_wait_seconds": ticks[4] / tick_rate,
         "stolen_seconds": ticks[7] / tick_rate,
         "machine_segments": tcp["InSegs"] + tcp["OutSegs"],
         "retransmitted_segments": tcp["RetransSegs"],
@@ -37,6 +40,16 @@ def read_thread_counters(process: Process) -> Counters:
             counters[f"thread_run_seconds:{name}"] = run_ns / 1e9
             counters[f"thread_wait_seconds:{name}"] = wait_ns / 1e9
     return counters
+
+
+def sum_process_counters(name: str, processes: list[Process]) -> Counters:
+    """Returns how long all their threads have run, and have waited for a core."""
+    sums: Counters = {}
+    for process in processes:
+        for key, value in read_thread_counters(process).items():
+            sum_key = name + key.split(":")[0].removeprefix("thread")
+            sums[sum_key] = sums.get(sum_key, 0) + value
+    return sums
 
 
 def read_socket_segments(first_port: int, last_port: int) -> Counters:

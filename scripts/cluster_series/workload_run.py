@@ -9,7 +9,14 @@ from pathlib import Path
 from typing import Any
 
 from .cluster import CLOCK_PORT_OFFSET, Cluster
-from .counters import Counters, get_event_key, read_machine_counters, read_thread_counters, subtract_counters
+from .counters import (
+    Counters,
+    get_event_key,
+    read_machine_counters,
+    read_thread_counters,
+    subtract_counters,
+    sum_process_counters,
+)
 from .history import get_history_path
 from .sessions import count_connected_clients, measure_reconnect_seconds
 from .summary import format_summary
@@ -27,6 +34,7 @@ class WorkloadRun:
         self.generator: Process | None = None
         mount_count = 0 if cluster.is_server else self.options.mount_count
         self.mount_points = [workspace.directory / f"mount-{index}" for index in range(mount_count)]
+        self.mounts: list[Process] = []
         self.history_path = workspace.directory / "history.jsonl"
         self.command_path: Path = self.options.bin / "fieldlock"
         self.start_counters: Counters = {}
@@ -36,7 +44,7 @@ class WorkloadRun:
     def measure_workload(self, network_tail_ms: float | None) -> bool:
         """Returns whether all generators exited with code 0, and no server exited by itself."""
         if self.options.mount_count:
-            self.set_up_mounts()
+            self.start_mounts(self.mount_points)
         if self.options.compact:
             if self.cluster.is_server:
                 self.cluster.start_full_compaction()
@@ -60,27 +68,12 @@ class WorkloadRun:
 
     def start_mounts(self, paths: list[Path]) -> None:
         command = ["fieldlock", "mount", "--config", self.cluster.client_config_path]
-        command += ["--data-directory", self.workspace.directory / "contents"]
-        processes = []
         for path in paths:
             path.mkdir()
-            processes.append(self.workspace.start_process("mount", [*command, path], signal.SIGTERM))
-        for path, process in zip(paths, processes):
+            self.mounts.append(self.workspace.start_process("mount", [*command, path], signal.SIGTERM))
+        for path, process in zip(paths, self.mounts):
             self.workspace.callback(process.terminate)  # All mounts then stop concurrently.
             self.workspace.wait_for_start(process, path.is_mount)
-
-    def set_up_mounts(self) -> None:
-        """Each machine reads only the contents that it wrote. So it has a local data directory, with a copy of the
-        identity that the cluster's first mount created."""
-        identity_path = self.workspace.directory / "contents" / "identity.toml"
-        first_count = 1 if self.generator_index == 0 else 0
-        self.start_mounts(self.mount_points[:first_count])
-        texts = self.barrier.gather_values(identity_path.read_text() if first_count else "")
-        text = self.barrier.broadcast_value("".join(texts))
-        if self.generator_index > 0:
-            identity_path.parent.mkdir()
-            identity_path.write_text(text)
-        self.start_mounts(self.mount_points[first_count:])
 
     def start_generator(self, network_tail_ms: float | None) -> Process:
         flags = ["--config", self.cluster.client_config_path, "--json", "--duration", self.options.duration]
@@ -111,7 +104,8 @@ class WorkloadRun:
     def read_counters(self) -> Counters:
         process = self.generator or self.cluster.server
         assert process
-        return read_machine_counters() | read_thread_counters(process) | self.cluster.read_metrics()
+        mount_counters = sum_process_counters("mount", self.mounts)
+        return read_machine_counters() | read_thread_counters(process) | mount_counters | self.cluster.read_metrics()
 
     def measure_window(self) -> Counters:
         """Returns the growth of this machine's counters between the first and the last second of the window."""

@@ -179,9 +179,16 @@ class Run {
     for (const auto& group : groups_) {
       if (options_.mounts == nullptr || !group->get_spec().uses_system_calls) continue;
       options_.report_progress("comparing contents");
-      for (const TrackedDirectory* directory : tree_.get_directories()) {
-        result_.compared_file_count +=
-            options_.mounts->check_contents(*directory, group->get_options().creator_index, verifier_);
+      const std::vector<TrackedDirectory*> directories = tree_.get_directories();
+      std::vector<std::vector<ClosedFile>> files;
+      files.reserve(directories.size());
+      for (const TrackedDirectory* directory : directories)
+        files.push_back(options_.mounts->list_closed_files(*directory, group->get_options().creator_index));
+      files = coordinator_.rotate("closed-files", std::move(files));
+      for (std::size_t index = 0; index < directories.size(); ++index) {
+        if (files.at(index).empty()) continue;
+        options_.mounts->check_contents(*directories[index], files[index], verifier_);
+        result_.compared_file_count += files[index].size();
       }
     }
   }

@@ -21,7 +21,7 @@ struct CoordinatorOptions {
   Duration timeout = 600s;        ///< Of each wait for another process.
 };
 
-/// Passes messages between process 0 and the others through xattrs of files in the namespace, so that a run
+/// Passes messages between the processes of a run through xattrs of files in the namespace, so that a run
 /// needs no other channel and no common clock. With one process it makes no call.
 ///
 /// All processes make the same sequence of calls, each with a new `topic`. A call throws a RunError after the
@@ -53,6 +53,14 @@ class Coordinator {
     run_in_parallel(messages.size(),
                     [&](std::size_t index) { messages[index] = receive_message<Message>(topic, index + 1); });
     return std::vector<Message>(std::move_iterator{messages.begin()}, std::move_iterator{messages.end()});
+  }
+
+  /// Returns the `message` of the next process. The last process gets that of process 0.
+  template <class Message>
+  Message rotate(std::string_view topic, Message message) {
+    if (options_.process.count == 1) return message;
+    send_bytes(get_path(topic, options_.process.index), encode(message));
+    return receive_message<Message>(topic, (options_.process.index + 1) % options_.process.count);
   }
 
   /// Returns when all processes have called it.

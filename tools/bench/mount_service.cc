@@ -1,10 +1,13 @@
 #include "bench/mount_service.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
+#include <deque>
 #include <future>
 #include <latch>
 #include <mutex>
@@ -25,6 +28,8 @@ Result<AnyReply> make_result(Kind kind, int error_number) {
   if (error_number == EINTR) error_number = EAGAIN;
   // After a write or close that failed, the mount may still publish some of the bytes.
   if (error_number == EAGAIN && kind == Kind::write_and_close) error_number = ETIMEDOUT;
+  // The mount was killed, possibly after it had sent the call.
+  if (error_number == ENOTCONN || error_number == ECONNABORTED) error_number = ETIMEDOUT;
   Error error{.status = Status::not_supported, .message = describe_errno(error_number)};
   for (auto value = std::to_underlying(Status::last); value > 0; --value) {
     if (get_errno(Status{value}) == error_number) error.status = Status{value};
@@ -42,25 +47,22 @@ Result<AnyReply> wait_for_reply(Session& session, AnyRequest request, const Call
   return future.get();
 }
 
-/// Returns the command that compares a file, with a path in the namespace, or nothing if its name or size is
-/// not certain.
-std::optional<WorkerCommand> make_comparison(const TrackedDirectory& directory, std::uint64_t index,
-                                             std::size_t creator_index) {
-  const FileState state = directory.get_file_state(index);
-  if (state.get_creator_index() != creator_index || !state.has_applied(Change::set_first_size) ||
-      state.has_started(Change::remove) ||
-      state.has_started(Change::publish) != state.has_applied(Change::publish)) {
-    return std::nullopt;
-  }
-  const NameForm first_form =
-      state.has_applied(Change::create_temporary) ? NameForm::temporary : NameForm::final;
+std::size_t hash_path(const std::string& path) { return std::hash<std::string>{}(path); }
+
+/// Its path is in the namespace.
+WorkerCommand make_comparison(const TrackedDirectory& directory, const ClosedFile& file) {
   WorkerCommand command{.kind = Kind::compare_contents,
-                        .size = static_cast<std::uint64_t>(directory.get_first_size(index))};
-  directory.write_file_path(command.pattern, {index, first_form});
-  directory.write_file_path(command.path,
-                            {index, state.has_applied(Change::publish) ? NameForm::final : first_form});
+                        .size = static_cast<std::uint64_t>(directory.get_first_size(file.index))};
+  directory.write_file_path(command.pattern, {file.index, file.first_form});
+  directory.write_file_path(command.path, {file.index, file.form});
   return command;
 }
+
+/// The files that one mount reads.
+struct ReadQueue {
+  std::vector<ClosedFile> files;
+  std::atomic<std::size_t> next_index = 0;
+};
 
 }  // namespace
 
@@ -73,11 +75,15 @@ class MountService::WorkerSession final : public Session {
 
   [[nodiscard]] const std::string& get_mount_point() const { return mount_point_; }
   [[nodiscard]] int get_descriptor() const { return process_.get_descriptor(); }
+  [[nodiscard]] const std::vector<std::size_t>& get_created_path_hashes() const {
+    return created_path_hashes_;
+  }
 
   void execute_async(AnyRequest request, const CallOptions& /*options*/,
                      Callback<AnyReply> callback) override {
     WorkerCommand command = make_command(request);
     const Kind kind = command.kind;
+    if (kind == Kind::create) created_path_hashes_.push_back(hash_path(command.path));
     start_command(std::move(command), [kind, callback = std::move(callback)](int error_number) mutable {
       callback(make_result(kind, error_number));
     });
@@ -126,6 +132,7 @@ class MountService::WorkerSession final : public Session {
 
   std::string mount_point_;
   WorkerProcess process_;
+  std::vector<std::size_t> created_path_hashes_;
   std::mutex mutex_;
   ErrorCallback callback_;
   bool has_exited_ = false;
@@ -195,29 +202,67 @@ Result<ClusterStatus> MountService::get_status() {
   return std::unexpected(Error{.status = Status::not_supported});
 }
 
-std::uint64_t MountService::check_contents(const TrackedDirectory& directory, std::size_t creator_index,
-                                           Verifier& verifier) {
-  std::atomic<std::uint64_t> next_index = 0;
-  std::atomic<std::uint64_t> file_count = 0;
-  std::latch busy_workers{std::ssize(workers_)};
-  const std::function<void(WorkerSession&)> compare_next_file = [&](WorkerSession& worker) {
-    std::optional<WorkerCommand> command;
-    for (std::uint64_t index = 0; !command && (index = next_index++) < directory.get_index_limit();)
-      command = make_comparison(directory, index, creator_index);
-    if (!command) return busy_workers.count_down();
-    ++file_count;
-    worker.start_command(*command, [&, path = command->path](int error_number) {
+std::vector<ClosedFile> MountService::list_closed_files(const TrackedDirectory& directory,
+                                                        std::size_t creator_index) const {
+  absl::flat_hash_map<std::size_t, std::uint32_t> mount_indexes;
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    for (const std::size_t hash : workers_[index]->get_created_path_hashes())
+      mount_indexes[hash] = static_cast<std::uint32_t>(index / workers_per_mount_);
+  }
+  std::vector<ClosedFile> files;
+  std::string first_path;
+  for (std::uint64_t index = 0; index < directory.get_index_limit(); ++index) {
+    const FileState state = directory.get_file_state(index);
+    if (state.get_creator_index() != creator_index || !state.has_applied(Change::set_first_size) ||
+        state.has_started(Change::remove) ||
+        state.has_started(Change::publish) != state.has_applied(Change::publish)) {
+      continue;
+    }
+    const NameForm first_form =
+        state.has_applied(Change::create_temporary) ? NameForm::temporary : NameForm::final;
+    directory.write_file_path(first_path, {index, first_form});
+    files.push_back({index, first_form, state.has_applied(Change::publish) ? NameForm::final : first_form,
+                     mount_indexes.at(hash_path(first_path))});
+  }
+  return files;
+}
+
+void MountService::check_contents(const TrackedDirectory& directory, const std::vector<ClosedFile>& files,
+                                  Verifier& verifier) {
+  // The files of a mount go to the next one that is running.
+  std::vector<std::size_t> running_mounts;
+  for (std::size_t index = 0; index < workers_.size() / workers_per_mount_; ++index) {
+    struct stat status{};
+    if (::stat(workers_[index * workers_per_mount_]->get_mount_point().c_str(), &status) == 0)
+      running_mounts.push_back(index);
+  }
+  if (running_mounts.empty()) throw RunError{"no mount is running, so the contents cannot be read"};
+  std::deque<ReadQueue> queues(running_mounts.size());
+  for (const ClosedFile& file : files) {
+    const auto position = std::ranges::upper_bound(running_mounts, file.mount_index) - running_mounts.begin();
+    queues[static_cast<std::size_t>(position) % queues.size()].files.push_back(file);
+  }
+  std::latch busy_workers{static_cast<std::ptrdiff_t>(queues.size() * workers_per_mount_)};
+  const std::function<void(WorkerSession&, ReadQueue&)> compare_next_file = [&](WorkerSession& worker,
+                                                                                ReadQueue& queue) {
+    const std::size_t index = queue.next_index++;
+    if (index >= queue.files.size()) return busy_workers.count_down();
+    const WorkerCommand command = make_comparison(directory, queue.files[index]);
+    worker.start_command(command, [&, path = command.path](int error_number) {
       Violation violation;
       if (error_number != 0) violation = "the contents are unreadable: " + describe_errno(error_number);
       if (error_number == EBADMSG) violation = "the contents differ from those that were written";
       verifier.record(path, violation);
       if (error_number == ESRCH) return busy_workers.count_down();
-      compare_next_file(worker);
+      compare_next_file(worker, queue);
     });
   };
-  for (const auto& worker : workers_) compare_next_file(*worker);
+  for (std::size_t index = 0; index < queues.size(); ++index) {
+    for (const auto& worker :
+         std::span{workers_}.subspan(running_mounts[index] * workers_per_mount_, workers_per_mount_))
+      compare_next_file(*worker, queues[index]);
+  }
   busy_workers.wait();
-  return file_count;
 }
 
 void MountService::receive_replies() {

@@ -15,6 +15,13 @@
 
 namespace fieldlock::bench {
 
+struct ClosedFile {
+  std::uint64_t index = 0;
+  NameForm first_form = NameForm::final;  ///< Under which it was created.
+  NameForm form = NameForm::final;
+  std::uint32_t mount_index = 0;  ///< Of the mount that wrote it.
+};
+
 /// Serves the actor group that has `system_calls`. A session is a mount, and each of its workers a process. A
 /// file's contents repeat the path under which it was created. Methods throw a RunError.
 class MountService final : public Service {
@@ -29,10 +36,14 @@ class MountService final : public Service {
   [[nodiscard]] std::unique_ptr<Session> open_session(const SessionOptions& options) override;
   [[nodiscard]] Result<ClusterStatus> get_status() override;
 
-  /// Reads the files of `directory` whose close was acknowledged to the group `creator_index` of this
-  /// process, each through any mount. No job may be running. Returns their count.
-  std::uint64_t check_contents(const TrackedDirectory& directory, std::size_t creator_index,
-                               Verifier& verifier);
+  /// Returns the files of `directory` whose close was acknowledged to the group `creator_index` of this
+  /// process, and whose name is certain. No job may be running.
+  [[nodiscard]] std::vector<ClosedFile> list_closed_files(const TrackedDirectory& directory,
+                                                          std::size_t creator_index) const;
+  /// Reads `files`, which may be those of another process. If two mounts are running, no file is read through
+  /// the mount with its `mount_index`.
+  void check_contents(const TrackedDirectory& directory, const std::vector<ClosedFile>& files,
+                      Verifier& verifier);
 
  private:
   class WorkerSession;
