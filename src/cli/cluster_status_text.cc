@@ -21,6 +21,7 @@ void write_server(JsonWriter& writer, const ServerReport& server, bool includes_
   writer.write("is_disk_full", server.is_disk_full);
   writer.write("is_out_of_space", server.is_out_of_space);
   writer.write("is_rebuilding", server.is_rebuilding);
+  writer.write("is_degraded", !server.degradation.empty());
   if (!server.degradation.empty()) writer.write("degradation", server.degradation);
   if (!server.build_version.empty()) writer.write("build_version", server.build_version);
   writer.write("led_shard_count", server.led_shard_count);
