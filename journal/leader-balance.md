@@ -1,5 +1,7 @@
 # Moving hot shards off slow and crashed servers
 
+The balancer and its option `move_slow_leaders` are deleted. See [slow-servers.md](slow-servers.md).
+
 ## Problem
 
 Machines of one cluster differed in speed by up to 2 times, and the slowest leader of a hot directory set its rate. A prototype
