@@ -10,10 +10,13 @@
 
 #include <array>
 #include <cstring>
+#include <string_view>
 #include <utility>
 
 namespace fieldlock::page_cache {
 namespace {
+
+using std::string_view_literals::operator""sv;
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
 thread_local WriteOrder::Ticket received_ticket;
@@ -166,7 +169,7 @@ void FuseKernel::discard_pending_attributes(InodeId inode) {
 void FuseKernel::raise_size(InodeId inode, std::uint64_t size) {
   send_notification(FUSE_NOTIFY_STORE,
                     fuse_notify_store_out{.nodeid = get_node_id(inode), .offset = size - 1, .size = 1},
-                    {"", 1});
+                    "\0"sv);
 }
 
 void FuseKernel::invalidate_pages(InodeId inode, Range pages) {
@@ -203,7 +206,7 @@ void FuseKernel::wait_for_writebacks(InodeId inode) {
 // No entry has the name "/".
 void FuseKernel::wait_for_directory_lock(InodeId directory) {
   send_notification(FUSE_NOTIFY_INVAL_ENTRY,
-                    fuse_notify_inval_entry_out{.parent = get_node_id(directory), .namelen = 1}, {"/", 2});
+                    fuse_notify_inval_entry_out{.parent = get_node_id(directory), .namelen = 1}, "/\0"sv);
 }
 
 FileResult<std::shared_ptr<OwnDescriptor>> FuseKernel::open_file(InodeId inode) {

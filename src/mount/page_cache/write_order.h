@@ -24,7 +24,8 @@ class WriteOrder {
   class Ticket {
    public:
     Ticket() = default;
-    Ticket(Ticket&& other) noexcept : order_(std::exchange(other.order_, nullptr)), key_(other.key_) {}
+    Ticket(Ticket&& other) noexcept
+        : order_(std::exchange(other.order_, nullptr)), key_(std::move(other.key_)) {}
     Ticket& operator=(Ticket&& other) noexcept {
       std::swap(order_, other.order_);
       std::swap(key_, other.key_);
