@@ -18,6 +18,11 @@ times, the size and the xattrs in one record, only if the flag is still set. The
 | What identifies a source? | A hash of its path, as before; its inode number, size and mtime | The second. It is equal for all links, and holds after a move of the source and in a resume of a subtree, which had needed two half-hashes and a special case. The device number is left out, because a remount changes it |
 | Does the record stay? | Never; always; where needed | Where a resume needs it: for a file with contents, which may be added later, with several names, or with omissions |
 
+## With a content store
+
+Writing into the named pending inode would let a suspended import write again after a resume and a user's changes. So the file is published without a name, with its tag, and is
+linked exclusively once it is whole. It is then finished like any other inode. A late link fails with `EEXIST`.
+
 ## What was given up
 
 Root could resume a user's import and set the owners that the user could not. That is gone: the user may have written those files, or kept them open, and root would give

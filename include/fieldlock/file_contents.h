@@ -19,7 +19,8 @@ struct PublishOptions {
   std::optional<std::uint32_t> gid{};
   std::optional<std::int64_t> mtime_ns{};
   std::vector<Xattr> xattrs{};
-  bool no_replace = false;  ///< An existing name gives Status::exists.
+  bool no_replace = false;       ///< An existing name gives Status::exists.
+  std::uint64_t source_tag = 0;  ///< As in Create.
 };
 
 /// Reads and publishes the bytes of files without a mount, in a cluster with a content store. All methods are

@@ -17,26 +17,13 @@ namespace {
 namespace fs = std::filesystem;
 using mount::check_call;
 
-/// A copy mostly waits for its syncs.
-constexpr unsigned worker_count = 32;
-
-bool is_unchanged(const Descriptor& file, const struct stat& expected) {
-  struct stat actual{};
-  check_call(::fstat(file.get(), &actual));
-  const auto get_version = [](const struct stat& status) {
-    return std::tie(status.st_dev, status.st_ino, status.st_size, status.st_mtim.tv_sec,
-                    status.st_mtim.tv_nsec);
-  };
-  return get_version(actual) == get_version(expected);
-}
-
 }  // namespace
 
 ContentCopier::ContentCopier(TreeWalker& walker, mount::DataDirectory directory)
     : walker_(walker),
       store_(std::move(directory)),
       staging_directory_(store_.get_directory().create_subdirectory("import")),
-      workers_("import", worker_count, ThreadRole::background) {
+      workers_("import", copy_thread_count, ThreadRole::background) {
   for (const fs::path& path : fs::directory_iterator{staging_directory_})
     partial_copies_.emplace(path.stem(), path);
 }
@@ -67,16 +54,14 @@ Result<void> ContentCopier::copy_file(const fs::path& source, const struct stat&
   for (auto [copy, end] = partial_copies_.equal_range(stem); copy != end; ++copy) fs::remove(copy->second);
   if (store_.find_length({inode})) return {};
 
-  const auto changed_error = std::unexpected(
-      Error{.status = Status::busy, .message = "the source changed during the import, so it was not copied"});
   const Descriptor input{check_call(::open(source.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC))};
-  if (!is_unchanged(input, status)) return changed_error;
+  if (!is_unchanged(input, status)) return make_changed_source_error();
   const fs::path copy_path = staging_directory_ / fmt::format("{}.{:016x}", stem, read_random_seed());
   const Descriptor output{
       check_call(::open(copy_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, private_file_mode))};
   const absl::Cleanup remove_copy = [&] { ::unlink(copy_path.c_str()); };
   mount::copy_sparse_file(input.get(), output.get(), status.st_size);
-  if (!is_unchanged(input, status)) return changed_error;
+  if (!is_unchanged(input, status)) return make_changed_source_error();
   check_call(::fdatasync(output.get()));
   store_.link_file(copy_path, {inode});
   return {};

@@ -37,8 +37,10 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
   TreeWalker walker{invocation, open_session(), "import", arguments.is_quiet};
   std::optional<ContentCopier> copier;
   if (directory) copier.emplace(walker, std::move(*directory));
-  walker.run_task(import_tree(
-      walker, {source, arguments.destination, copier ? &*copier : nullptr, arguments.is_resumed}));
+  std::optional<StorePublisher> publisher;
+  if (!copier && StorePublisher::has_store(invocation)) publisher.emplace(walker, invocation);
+  walker.run_task(import_tree(walker, {source, arguments.destination, copier ? &*copier : nullptr,
+                                       publisher ? &*publisher : nullptr, arguments.is_resumed}));
   walker.print_summary();
   return walker.get_exit_code();
 }
@@ -48,7 +50,7 @@ void define_import(const Command& command, ImportArguments& arguments) {
   command.add_path("PATH", arguments.destination,
                    "Absolute path of the copy; without --resume, it must not exist");
   add_data_directory_option(command, arguments.data_directory,
-                            "Copy the contents to this data directory; otherwise reads fail with EIO");
+                            "Without a content store: copy the contents here; otherwise reads fail with EIO");
   command.add_flag("--resume", arguments.is_resumed, "Complete an earlier import to PATH");
   command.add_flag("-q,--quiet", arguments.is_quiet, "Show no progress");
 }

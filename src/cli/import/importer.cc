@@ -204,6 +204,10 @@ class Importer {
     co_return has_name;
   }
 
+  [[nodiscard]] bool needs_data_directory(const SourceEntry& entry) const {
+    return entry.has_contents() && options_.publisher == nullptr;
+  }
+
   /// Returns whether this user has created `existing` as the copy of the present version of `entry`.
   [[nodiscard]] bool is_own_copy(const SourceEntry& entry, const Attributes& existing) const {
     const std::optional<ImportRecord> record = find_import_record(existing);
@@ -262,6 +266,11 @@ class Importer {
     const std::uint64_t tag = entry.source.get_tag();
     if (entry.get_type() == FileType::directory)
       co_return co_await walker_.call(Mkdir{.location = entry.destination, .mode = 0700, .source_tag = tag});
+    if (options_.publisher != nullptr && entry.has_contents()) {
+      // The publication would find the name only after its upload.
+      if (options_.is_resumed && co_await stat_destination(entry.destination)) co_return make_conflict();
+      co_return co_await options_.publisher->publish_file(entry.source, entry.destination);
+    }
     if (entry.get_type() != FileType::symlink) {
       co_return co_await walker_.call(Create{.location = entry.destination,
                                              .mode = 0600,
@@ -298,12 +307,19 @@ class Importer {
     co_return inode;
   }
 
+  /// Returns whether the pending `existing` has the size of its creation.
+  [[nodiscard]] bool has_pending_size(const SourceEntry& entry, const Attributes& existing) const {
+    return existing.type != FileType::file ||
+           std::cmp_equal(existing.size->size,
+                          options_.publisher != nullptr ? entry.get_status().st_size : 0);
+  }
+
   /// Fails unless this run can finish `existing`, or it is finished and equals the source's present version.
   Task<Result<void>> check_existing_inode(const SourceEntry& entry, const Attributes& existing) {
     if (existing.type != entry.get_type()) co_return make_conflict();
     if (is_pending(existing)) {
       if (awaits_import(existing.type, *existing.ownership, credentials_.uid, entry.source.get_tag()))
-        co_return {};
+        co_return has_pending_size(entry, existing) ? Result<void>{} : make_conflict();
       const std::uint32_t importer_uid = find_import_record(existing)->importer_uid;
       if (importer_uid != credentials_.uid) {
         co_return make_conflict(fmt::format(
@@ -319,7 +335,7 @@ class Importer {
     const SizeGroup& size = *existing.size;
     if (std::cmp_not_equal(size.size, entry.get_status().st_size) ||
         size.mtime_ns != convert_time(entry.get_status().st_mtim).time_ns ||
-        (entry.has_contents() && !needs_imported_contents(existing)))
+        (needs_data_directory(entry) && !needs_imported_contents(existing)))
       co_return make_conflict();
     if (existing.type != FileType::symlink) co_return {};
     const Result<ReadlinkReply> link = co_await walker_.call(Readlink{existing.inode});
@@ -336,10 +352,10 @@ class Importer {
           walker_.report_error(entry.path.native(), error);
         });
     if (!attributes) co_return std::unexpected(attributes.error());
-    if (entry.has_contents()) attributes->size = entry.get_status().st_size;
+    if (needs_data_directory(entry)) attributes->size = entry.get_status().st_size;
     attributes->has_omissions = has_omissions;
     // A resume may still add contents or names, and reports the omissions.
-    attributes->keeps_record = entry.has_contents() || entry.has_several_names() || has_omissions;
+    attributes->keeps_record = needs_data_directory(entry) || entry.has_several_names() || has_omissions;
     const Result<EmptyReply> finished =
         co_await walker_.call(FinishImport{inode, entry.source.get_tag(), std::move(*attributes)});
     if (finished) co_return {};

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "cli/import/content_copier.h"
+#include "cli/import/store_publisher.h"
 #include "cli/tree_walker.h"
 
 namespace fieldlock::cli {
@@ -10,8 +11,10 @@ namespace fieldlock::cli {
 struct ImportOptions {
   std::filesystem::path source_directory;
   Location destination;
-  ContentCopier* copier = nullptr;  ///< Null: the files get no contents.
-  bool is_resumed = false;          ///< Existing entries are completed instead of refused.
+  // At most one of these is set. Without either, the files get no contents.
+  ContentCopier* copier = nullptr;
+  StorePublisher* publisher = nullptr;
+  bool is_resumed = false;  ///< Existing entries are completed instead of refused.
 };
 
 /// Copies a local tree, and reports each failure to `walker`.

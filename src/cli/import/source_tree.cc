@@ -42,6 +42,20 @@ std::unexpected<Error> make_source_error(int error_number) {
   return make_system_error("read the source", error_number);
 }
 
+std::unexpected<Error> make_changed_source_error() {
+  return std::unexpected(
+      Error{.status = Status::busy, .message = "the source changed during the import, so it was not copied"});
+}
+
+bool is_unchanged(const Descriptor& file, const struct stat& expected) {
+  const auto get_version = [](const struct stat& status) {
+    return std::tie(status.st_dev, status.st_ino, status.st_size, status.st_mtim.tv_sec,
+                    status.st_mtim.tv_nsec);
+  };
+  struct stat actual{};
+  return ::fstat(file.get(), &actual) == 0 && get_version(actual) == get_version(expected);
+}
+
 Result<SourceInode> SourceInode::open(int parent, const std::string& name) {
   constexpr int flags = O_PATH | O_NOFOLLOW | O_CLOEXEC;
   // With O_PATH, only O_DIRECTORY triggers an automount.

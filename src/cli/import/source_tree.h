@@ -15,6 +15,13 @@ namespace fieldlock::cli {
 
 [[nodiscard]] std::unexpected<Error> make_system_error(std::string_view action, int error_number);
 [[nodiscard]] std::unexpected<Error> make_source_error(int error_number);
+[[nodiscard]] std::unexpected<Error> make_changed_source_error();
+
+/// A copy of contents mostly waits for its syncs or its commits.
+inline constexpr unsigned copy_thread_count = 32;
+
+/// Returns whether `file` still has the identity, the size and the mtime of `expected`.
+[[nodiscard]] bool is_unchanged(const Descriptor& file, const struct stat& expected);
 
 /// Two names have one inode if either text is equal. A ctime can change, and on FUSE each name can have its
 /// own handle.

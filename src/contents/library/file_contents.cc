@@ -67,8 +67,11 @@ class FileContents::Implementation {
     const std::uint32_t initial_mode =
         (attributes.mode & ~(S_ISUID | S_ISGID)) | (attributes.xattrs.empty() ? 0 : S_IWUSR);
     contents::CreationScope creation = (*service)->begin_creation();
-    const Result<InodeReply> created = client_.call(
-        Create{.location = location, .mode = initial_mode, .file_creation = FileCreation::nameless}, options);
+    const Result<InodeReply> created = client_.call(Create{.location = location,
+                                                           .mode = initial_mode,
+                                                           .file_creation = FileCreation::nameless,
+                                                           .source_tag = attributes.source_tag},
+                                                    options);
     if (!created) return make_unpublished_error(created.error());
     const InodeId inode = created->inode;
     FileWriter writer{(*service)->adopt_created_file(inode), options};
