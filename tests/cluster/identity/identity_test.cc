@@ -206,7 +206,10 @@ TEST_F(IdentityTest, ComputeNodeHandleWorksLikeAnOpenDescriptor) {
   const CallOptions user{{1000, 100}};
   take_value(admin.call(Mkdir{"/closing", 0755}));
   const InodeId inner = take_value(admin.call(Mkdir{"/closing/inner", 0777})).inode;
+  const InodeId unseen = take_value(admin.call(Mkdir{"/closing/unseen", 0777})).inode;
+  take_value(node.call(Stat{"/closing/inner"}, user));
   take_value(admin.call(Chmod{"/closing", 0700}));
+  EXPECT_EQ(get_result_status(node.call(Create{{unseen, "file"}}, user)), Status::access_denied);
   EXPECT_EQ(get_result_status(node.call(Create{"/closing/inner/file"}, user)), Status::access_denied);
   EXPECT_TRUE(node.call(Create{{inner, "file"}}, user));
   EXPECT_EQ(get_result_status(node.call(Stat{{inner, "../inner"}}, user)), Status::access_denied);
