@@ -130,9 +130,9 @@ TEST_P(SignedHandleTest, AnOpenFileOutlivesAChmodAClosedAncestorAndEveryServer) 
   EXPECT_EQ(get_status(SetSize{file, 2}), Status::access_denied);
 
   for (ServerProcess& server : servers) server.crash(true);
-  for (std::size_t index = 1; index < servers.size(); ++index) {
-    if (index != 2) servers[index].start();
-  }
+  for (ServerProcess& server : servers) server.start();
+  ASSERT_TRUE(wait_until_up());
+  for (const std::size_t index : {0, 2}) servers[index].crash(true);
   EXPECT_EQ(get_status(write), Status::ok);
   EXPECT_NE(user->get_server(), ServerId{2});
 

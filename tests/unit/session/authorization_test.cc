@@ -4,6 +4,7 @@
 
 #include "common/base/acl_rules.h"
 #include "fieldlock/acl.h"
+#include "server/session/handle_signer.h"
 #include "server/session/restricted_reads.h"
 #include "unit/session/session_fixture.h"
 
@@ -22,6 +23,18 @@ class AuthorizationTest : public SessionFixture {
                                     .target = {file},
                                     .operation = UnlockOperation{Groups::size}});
     return std::get<ShardMutation>(take_request().message.body).mutation;
+  }
+
+  /// Starts the server's first restricted call, with a signature of `file`.
+  void start_signed_call(ConnectionId connection, CertificateSerial serial, CallBody body) {
+    const HandleKey key{std::string(HandleKey::byte_count, 'k')};
+    HandleSigner signer;
+    signer.set_key(key);
+    send(connection, Call{.call_id = 1,
+                          .timeout_ms = 30'000,
+                          .body = std::move(body),
+                          .handles = {signer.sign_handle(serial, file, 0)}});
+    answer_request(key);
   }
 
   static std::vector<Xattr> filter_xattrs(const Principal& principal, OwnershipGroup ownership) {
@@ -129,10 +142,11 @@ TEST_F(AuthorizationTest, OnlyAnAdminBindsARestoredTreeAndNoSingleUserBinds) {
 
 TEST_F(AuthorizationTest, ContentAccessCannotBeAsserted) {
   connect(client, {Role::compute_node});
-  start_call(client, Mutation{.client = ClientId{1},
-                              .sequence = 1,
-                              .target = {file},
-                              .operation = SetSizeOperation{.has_content_access = true}});
+  start_signed_call(client, {},
+                    Mutation{.client = ClientId{1},
+                             .sequence = 1,
+                             .target = {file},
+                             .operation = SetSizeOperation{.has_content_access = true}});
   const Mutation mutation = std::get<ShardMutation>(take_request().message.body).mutation;
   EXPECT_FALSE(std::get<SetSizeOperation>(mutation.operation).has_content_access);
 }
@@ -151,7 +165,9 @@ TEST_F(AuthorizationTest, HidesXattrValuesThatTheRoleCannotRead) {
 TEST_F(AuthorizationTest, RevocationClosesASessionAndHonorsItsLease) {
   connect(client, {Role::compute_node, "", CertificateSerial{5}});
   connect(other_client, {Role::compute_node, "", CertificateSerial{6}});
-  ASSERT_EQ(read_ownership(client, file), Groups::ownership);
+  start_signed_call(client, CertificateSerial{5}, ReadCall{{}, {file}, {Groups::ownership}});
+  answer_read(file);
+  ASSERT_EQ(get_last_value(client).granted, Groups::ownership);
   const TimePoint lease_end = clients[client].get_lease_end();
   cluster_map.membership.revoked_certificates = {CertificateSerial{5}};
   server->handle_membership_change();
