@@ -32,7 +32,7 @@ TEST(FileLockPermissions, AnOpenFileIsAssertedOnlyWithinTheCertificatesScope) {
     const Status expected = role == Role::compute_node ? Status::ok : Status::access_denied;
     EXPECT_EQ(try_lock(root_file), Status::access_denied);
     EXPECT_EQ(try_lock(other_file), expected);
-    EXPECT_EQ(try_lock(unreachable_file), expected);
+    EXPECT_EQ(try_lock(unreachable_file), Status::access_denied);
     EXPECT_EQ(try_lock(public_file), Status::ok);
     EXPECT_EQ(try_lock(removed_file), Status::stale);
     EXPECT_EQ(try_lock(InodeId{std::to_underlying(removed_file) + 1000}), Status::stale);
