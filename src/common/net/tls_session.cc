@@ -11,6 +11,8 @@ namespace {
 
 /// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
 constexpr std::uint32_t max_record_count_per_key = 1U << 23U;
+/// The answers to over 2,000 requests for a key update.
+constexpr std::size_t max_deferred_output_bytes = std::size_t{64} << 10U;
 
 }  // namespace
 
@@ -57,9 +59,8 @@ int TlsSession::read_bio(BIO* bio, char* data, int capacity) {
 }
 
 int TlsSession::write_bio(BIO* bio, const char* data, int byte_count) {
-  // There is no output while decrypting. OpenSSL then writes only a fatal alert, and the connection closes.
-  std::string* output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
-  if (output != nullptr) output->append(data, byte_count);
+  auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+  (session.output_ != nullptr ? *session.output_ : session.deferred_output_).append(data, byte_count);
   return byte_count;
 }
 
@@ -99,6 +100,8 @@ std::expected<std::size_t, CloseReason> TlsSession::decrypt(std::string_view& ci
   input_ = ciphertext;
   std::size_t total = 0;
   int error = SSL_ERROR_NONE;
+  // With an entry in the thread's error queue, SSL_get_error reports an incomplete record as fatal.
+  ERR_clear_error();
   while (error == SSL_ERROR_NONE && total < plaintext.size() &&
          (!input_.empty() || SSL_pending(ssl_.get()) > 0)) {
     const int result = SSL_read(ssl_.get(), &plaintext[total], static_cast<int>(plaintext.size() - total));
@@ -110,6 +113,8 @@ std::expected<std::size_t, CloseReason> TlsSession::decrypt(std::string_view& ci
   }
   ciphertext = std::exchange(input_, {});
   has_plaintext_arrived_ = has_plaintext_arrived_ || total > 0;
+  if (deferred_output_.size() > max_deferred_output_bytes)
+    return std::unexpected(CloseReason{CloseCause::protocol, "the peer has requested too many key updates"});
   if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return total;
   if (error == SSL_ERROR_ZERO_RETURN) {
     if (total > 0) return total;
@@ -129,6 +134,7 @@ bool TlsSession::encrypt(std::string_view plaintext, std::string& ciphertext) {
     SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     record_count_ = 0;
   }
+  if (!deferred_output_.empty()) ciphertext += std::exchange(deferred_output_, {});
   output_ = &ciphertext;
   std::size_t written_byte_count = 0;
   const bool is_written =

@@ -49,6 +49,8 @@ class TlsSession {
   std::uint32_t record_count_ = 0;  ///< Sent under the current key.
   std::string_view input_;
   std::string* output_ = nullptr;
+  /// What OpenSSL wrote while it decrypted, such as the answer to a key update. It precedes the next record.
+  std::string deferred_output_;
 };
 
 }  // namespace fieldlock
