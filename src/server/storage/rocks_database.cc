@@ -223,16 +223,24 @@ bool RocksDatabase::ingest_files_if(const std::vector<std::string>& paths,
   return true;
 }
 
-void RocksDatabase::ingest_files_while_locked(const std::vector<std::string>& paths) {
+rocksdb::Status ingest_newest_files(rocksdb::DB& database, const std::vector<std::string>& paths) {
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
-  // While a snapshot exists, RocksDB gives each file a new sequence number and adds it to level 0, instead of
-  // reading every sorted run in search of a lower level.
+  const std::uint64_t previous_sequence = database.GetLatestSequenceNumber();
+  rocksdb::Status status = database.IngestExternalFile(paths, options);
+  check(!status.ok() || database.GetLatestSequenceNumber() > previous_sequence,
+        "ingested files get a new sequence number");
+  return status;
+}
+
+void RocksDatabase::ingest_files_while_locked(const std::vector<std::string>& paths) {
+  // Reads are correct only with this snapshot; see ingest_newest_files. It also saves reading every sorted
+  // run in search of a lower level.
   const auto snapshot = take_snapshot();
   ingesting_file_count_ += paths.size();
   adjust_compaction_readahead();
-  check_status(database_->IngestExternalFile(paths, options));
+  check_status(ingest_newest_files(*database_, paths));
   ingesting_file_count_ -= paths.size();
   ingested_mark_.write_sequence(get_sequence());
   ingested_mark_.sync_sequence();

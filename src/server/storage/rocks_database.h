@@ -20,6 +20,12 @@ namespace fieldlock {
 /// Opening reads few blocks, so without this file a server would restart into the same corrupt block forever.
 inline constexpr std::string_view damage_marker_name = "DAMAGED";
 
+/// Moves the tables into `database`, and aborts unless they get a new sequence number. That needs a snapshot.
+/// Without one, universal compaction before RocksDB 9.0 can give a table an old sequence number, and reads
+/// then return the values that it has replaced.
+[[nodiscard]] rocksdb::Status ingest_newest_files(rocksdb::DB& database,
+                                                  const std::vector<std::string>& paths);
+
 /// A RocksDB database that changes only by ingesting table files, so it uses no memtable and no WAL. Methods
 /// are thread-safe, and except for try_get they block and throw.
 class RocksDatabase {
