@@ -54,12 +54,24 @@ void PageChecksumBuilder::append_bytes(std::string_view bytes) {
   }
 }
 
-void PageChecksumBuilder::store_checksums(const fs::path& table_path, std::uint64_t table_id,
-                                          PosixFile::FullDiskPolicy policy) const {
+std::vector<std::uint32_t> PageChecksumBuilder::list_words() const {
   std::vector<std::uint32_t> words = checksums_;
   if (!partial_page_.empty()) words.push_back(hash_bytes(partial_page_));
   words.emplace_back();
-  write_checksums({make_checksum_path(table_path), O_WRONLY | O_CREAT | O_TRUNC, policy}, words, table_id);
+  return words;
+}
+
+void PageChecksumBuilder::store_checksums(const fs::path& table_path, std::uint64_t table_id,
+                                          PosixFile::FullDiskPolicy policy) const {
+  std::vector<std::uint32_t> words = list_words();
+  // Without O_TRUNC, a crash leaves what had confirmed these checksums.
+  write_checksums({make_checksum_path(table_path), O_WRONLY | O_CREAT, policy}, words, table_id);
+}
+
+bool PageChecksumBuilder::is_confirmed_by(const StoredPageChecksums& stored, std::uint64_t table_id) const {
+  std::vector<std::uint32_t> words = list_words();
+  words.back() = stored.words_.back();
+  return words == stored.words_ || words.back() == hash_checksums(words, table_id);
 }
 
 std::optional<StoredPageChecksums> StoredPageChecksums::read_file(const fs::path& table_path,

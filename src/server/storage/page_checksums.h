@@ -18,6 +18,8 @@ namespace fieldlock {
 
 inline constexpr std::size_t checksum_page_size = 4096;
 
+class StoredPageChecksums;
+
 /// Computes the checksums of a table from its bytes.
 class PageChecksumBuilder {
  public:
@@ -25,8 +27,13 @@ class PageChecksumBuilder {
   /// Replaces the checksum file of `table_path`, and syncs it. The caller syncs the directory.
   void store_checksums(const std::filesystem::path& table_path, std::uint64_t table_id,
                        PosixFile::FullDiskPolicy policy) const;
+  /// Returns whether `stored`, although it is corrupt, has all these checksums or else their hash.
+  [[nodiscard]] bool is_confirmed_by(const StoredPageChecksums& stored, std::uint64_t table_id) const;
 
  private:
+  /// Returns the contents of the checksum file, with 0 in place of the hash.
+  [[nodiscard]] std::vector<std::uint32_t> list_words() const;
+
   std::vector<std::uint32_t> checksums_;
   std::string partial_page_;
 };
@@ -48,6 +55,8 @@ class StoredPageChecksums {
   void overwrite_file(const std::filesystem::path& table_path, std::uint64_t table_id);
 
  private:
+  friend class PageChecksumBuilder;
+
   std::vector<std::uint32_t> words_;
 };
 

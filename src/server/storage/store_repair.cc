@@ -53,7 +53,7 @@ bool repair_tables(const fs::path& directory, bool may_lose_shards) try {
   fs::path unrepaired_path;
   for (const fs::path& path : std::vector<fs::path>{fs::directory_iterator{directory}, {}}) {
     if (!is_table_path(path)) continue;
-    TableRepair repair{path};
+    TableRepair repair{path, may_lose_shards ? LostChecksumPolicy::refuse : LostChecksumPolicy::recompute};
     if (!repair.is_repairable() || (!may_lose_shards && !repair.get_lost_shards().empty())) {
       unrepaired_path = path;
       continue;

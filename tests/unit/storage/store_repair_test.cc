@@ -10,6 +10,7 @@
 #include "server/storage/page_checksums.h"
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/snapshot_plan.h"
+#include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
 #include "server/storage/store_salvage.h"
 #include "server/storage/stored_shards.h"
@@ -174,6 +175,37 @@ TEST_F(StoreRepairTest, ACorruptFilterLosesNothing) {
   }
   ASSERT_EQ(repair_store(store, false).value(), Shards{});
   // As tests/reproductions/cleared_filter_fails_verification.py.
+  for (const fs::path& name : table_names) delete_page_checksums(store / name);
+  ASSERT_EQ(repair_store(store, false).value(), Shards{});
+  expect_store_without({});
+}
+
+TEST_F(StoreRepairTest, OnlyAServerWithoutReplicasKeepsATableWhoseChecksumsAreLost) {
+  write_original(4, 1000);
+  reset_store();
+  delete_page_checksums(store / table_names.back());
+  const auto opened = catch_open_error([&] { const RocksDatabase database{store, make_options()}; });
+  ASSERT_FALSE(opened);
+  EXPECT_EQ(opened.error().kind, OpenError::Kind::damaged);
+  EXPECT_FALSE(repair_store(store, true));
+  ASSERT_EQ(repair_store(store, false).value(), Shards{});
+  expect_store_without({});
+}
+
+TEST_F(StoreRepairTest, UnfinishedOutputWithoutChecksumsDoesNotFailARepair) {
+  write_original(4, 1000);
+  reset_store();
+  fs::copy_file(store / table_names.back(), store / "999999.sst");
+  flip_bits(table_names.back(), find_value(shards[1], "key00000", 0), 1);
+  ASSERT_EQ(repair_store(store, true).value(), Shards{});
+  expect_store_without({});
+}
+
+TEST_F(StoreRepairTest, ATableOfAnEarlierReleaseNeedsNoChecksums) {
+  rocksdb::Options options = make_options();
+  options.table_properties_collector_factories.clear();
+  write_original(4, 1000, options);
+  reset_store();
   for (const fs::path& name : table_names) delete_page_checksums(store / name);
   expect_store_without({});
 }

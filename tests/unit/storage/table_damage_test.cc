@@ -25,9 +25,9 @@ using testing::HasSubstr;
 constexpr ShardId shard{1};
 
 /// Returns the error of opening and reading the table at `path`, or an empty string.
-std::string read_table(const fs::path& path) try {
+std::string read_table(const fs::path& path, LostChecksumPolicy policy = LostChecksumPolicy::recompute) try {
   std::string bytes(fs::file_size(path), '\0');
-  EXPECT_EQ(TableFile{path}.read_at(0, bytes), bytes.size());
+  EXPECT_EQ(TableFile(path, policy).read_at(0, bytes), bytes.size());
   return {};
 } catch (const std::system_error& error) {
   EXPECT_EQ(error.code(), std::errc::io_error);
@@ -86,6 +86,11 @@ class TableDamageTest : public StorageFixture {
     const BlockHandle block = list_data_blocks(source_path).front();
     ASSERT_EQ(block.size, list_data_blocks(target_path).front().size);
     overwrite_file(target_path, 0, read_stored_block(source_path, block));
+  }
+
+  static void flip_checksum_bits(fs::path table_path, std::size_t offset) {
+    const fs::path& path = table_path.replace_extension(".checksums");
+    overwrite_file(path, offset, {static_cast<char>(~PosixFile{path, O_RDONLY}.read_all().at(offset))});
   }
 
   /// Copies each of `blocks` over each other one of its size, in a table without page checksums.
@@ -166,14 +171,24 @@ TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherEntriesOfItsKeyRangeIsDam
   EXPECT_THAT(read_table(path), HasSubstr("rocksdb.num.entries of 2, expected 3"));
 }
 
-// Expected to fail, which skips the test. See journal/bug-foreign-block-without-page-checksums.md.
 TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherValuesIsDamage) {
   const fs::path path = write_table("old.sst", make_uniform_pairs(100, 'n'));
   copy_first_block(write_table("other.sst", make_uniform_pairs(100, 'o')), path);
+  flip_checksum_bits(path, 4);
+  EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
   delete_page_checksums(path);
-  const std::string error = read_table(path);
-  if (error.empty()) GTEST_SKIP() << "known issue: the table is accepted";
-  EXPECT_THAT(error, HasSubstr("the block at offset"));
+  EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
+}
+
+TEST_F(TableDamageTest, ACorruptChecksumFileConfirmsItsTableByItsChecksumsOrByTheirHash) {
+  const fs::path path = write_table("new.sst", make_uniform_pairs(100, 'n'));
+  const std::size_t hash_offset = fs::file_size(get_directory() / "new.checksums") - 1;
+  for (const std::size_t offset : {std::size_t{0}, hash_offset}) {
+    flip_checksum_bits(path, offset);
+    EXPECT_EQ(read_table(path, LostChecksumPolicy::refuse), "") << offset;
+  }
+  for (const std::size_t offset : {std::size_t{0}, hash_offset}) flip_checksum_bits(path, offset);
+  EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
 }
 
 // A false report would make every server of an upgraded cluster discard its store.
