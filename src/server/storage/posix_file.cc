@@ -4,9 +4,11 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <limits>
 #include <system_error>
 
 #include "server/storage/failure_handler.h"
@@ -108,6 +110,12 @@ std::filesystem::space_info read_disk_space(const std::filesystem::path& path) {
   const std::filesystem::space_info space = std::filesystem::space(path);
   return space.capacity > 0 ? space
                             : std::filesystem::space_info{unlimited_bytes, unlimited_bytes, unlimited_bytes};
+}
+
+std::uint64_t read_available_inode_count(const std::filesystem::path& path) {
+  struct statvfs status{};
+  if (::statvfs(path.c_str(), &status) != 0) throw std::system_error{errno, std::generic_category(), path};
+  return status.f_files > 0 ? status.f_favail : std::numeric_limits<std::uint64_t>::max();
 }
 
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& destination) {

@@ -57,6 +57,9 @@ class PosixFile {
 /// Returns the space of the file system of `path`. One that reports no capacity counts as unlimited.
 [[nodiscard]] std::filesystem::space_info read_disk_space(const std::filesystem::path& path);
 
+/// Returns the most files that the file system of `path` can still create. It is large if that has no limit.
+[[nodiscard]] std::uint64_t read_available_inode_count(const std::filesystem::path& path);
+
 /// Renames a file with retry_while_disk_is_full, because its directory may need another block.
 void rename_file(const std::filesystem::path& source, const std::filesystem::path& destination);
 

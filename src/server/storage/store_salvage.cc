@@ -19,17 +19,28 @@ namespace {
 constexpr std::size_t cache_byte_count = std::size_t{64} << 20U;
 constexpr std::size_t chunk_byte_count = std::size_t{1} << 20U;
 
-/// A write would wait for space that nothing frees during a start. The margin is for the rebuild that
-/// follows.
-void require_space_for_copy(const RocksDatabase& source) {
-  constexpr std::uint64_t min_margin_bytes = std::uint64_t{32} << 20U;
-  const std::uint64_t live_bytes = source.get_live_bytes();
-  const std::uint64_t required_bytes = live_bytes + (live_bytes / 8) + min_margin_bytes;
-  const std::uint64_t available_bytes = read_disk_space(source.get_directory()).available;
-  if (available_bytes >= required_bytes) return;
+/// A write would wait for space that nothing frees during a start.
+void require_resource(std::string_view unit, std::uint64_t required_count, std::uint64_t available_count) {
+  if (available_count >= required_count) return;
   throw StorageException{{.kind = OpenError::Kind::damaged,
-                          .message = fmt::format("a copy of the store needs {} bytes, but {} are available",
-                                                 required_bytes, available_bytes)}};
+                          .message = fmt::format("a copy of the store needs {} {}, but {} are available",
+                                                 required_count, unit, available_count)}};
+}
+
+/// The margins are for the store's other files, and for the rebuild that follows.
+void require_space_for_copy(const RocksDatabase& source, std::size_t shard_count) {
+  constexpr std::uint64_t min_margin_bytes = std::uint64_t{32} << 20U;
+  constexpr std::uint64_t margin_inode_count = 32;
+  // A table and its checksums. On tmpfs, the hard links of their ingestion count too.
+  constexpr std::uint64_t inodes_per_table = 4;
+  const std::uint64_t live_bytes = source.get_live_bytes();
+  require_resource("bytes", live_bytes + (live_bytes / 8) + min_margin_bytes,
+                   read_disk_space(source.get_directory()).available);
+  // The smallest segments of plan_snapshot.
+  const std::uint64_t table_count =
+      shard_count + (live_bytes / (RocksStoreOptions{}.max_snapshot_segment_bytes / 8));
+  require_resource("inodes", (inodes_per_table * table_count) + margin_inode_count,
+                   read_available_inode_count(source.get_directory()));
 }
 
 /// Copies `shard` as a snapshot does, with the same checks. Returns the staged tables of `destination`.
@@ -55,8 +66,8 @@ std::expected<std::set<ShardId>, OpenError> salvage_store(const std::filesystem:
                                                           const std::filesystem::path& destination) {
   return catch_open_error([&] {
     RocksDatabase damaged{source, make_rocks_options(cache_byte_count, 0), RocksDatabase::Mode::salvage};
-    require_space_for_copy(damaged);
     const RecoveredStore positions = read_positions(damaged);
+    require_space_for_copy(damaged, positions.size());
     rocksdb::Options options = make_rocks_options(cache_byte_count, 0);
     options.disable_auto_compactions = true;
     RocksDatabase copy{destination, options};
