@@ -40,8 +40,12 @@ Task<std::vector<std::size_t>> ContentCaller::run_attempt(const std::vector<Cont
   const Future<bool> completion{caller.get_scheduler()};
   std::size_t running_count = indexes.size();
   const auto run_call = [&](std::size_t index) -> Task<> {
-    results[index] =
+    Result<ContentResult> result =
         convert_result(co_await caller.call(server_, calls[index], std::min(timeout_, max_attempt_timeout)));
+    // A refusal says nothing about an earlier attempt.
+    const bool may_have_applied = !results[index] && results[index].error().status == Status::unknown;
+    if (result || result.error().status != Status::retry || !may_have_applied)
+      results[index] = std::move(result);
     if (--running_count == 0) completion.set(true);
   };
   TaskScope scope;

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "common/base/check.h"
+#include "common/base/one_of.h"
 #include "common/base/overloaded.h"
 #include "common/protocol/addressed_inodes.h"
 #include "common/protocol/validation.h"
@@ -19,6 +20,14 @@ namespace {
 
 bool requires_other_epoch(const Session& session, NamespaceEpoch epoch) {
   return session.required_epoch != NamespaceEpoch{} && session.required_epoch != epoch;
+}
+
+bool is_read_only(const ContentCall& call) {
+  return std::visit(
+      []<class Request>(const Request& /*request*/) {
+        return OneOf<Request, IdentityRead, ContentUsageRead, RemovalRead, FinalXattrsRead>;
+      },
+      call.request);
 }
 
 Mutation* find_resent_mutation(CallBody& body) {
@@ -286,7 +295,11 @@ Task<> CallExecutor::run_content_call(const Session& session, CallPosition call,
     is_permitted = !identity.is_restored || !identity.is_upgraded;
   }
   if (!is_permitted) co_return calls_.send_result(call, ContentResult{Status::not_permitted});
+  const bool is_read = is_read_only(request);
   ContentResult result = co_await contents_.forward_call(std::move(request));
+  // The reply is withheld as that of a read is, but Status::retry would say that nothing has changed.
+  if (!is_read && sessions_.lacks_revocation())
+    co_return calls_.send_result(call, ContentResult{Status::unknown});
   if (auto* description = std::get_if<NamespaceDescription>(&result.reply);
       description != nullptr && !is_admin) {
     DataDirectoryId& directory = description->identity.data_directory;

@@ -180,5 +180,16 @@ TEST_F(AuthorizationTest, RevocationClosesASessionAndHonorsItsLease) {
   EXPECT_GE(completion_times.at(recall_id), lease_end);
 }
 
+TEST_F(AuthorizationTest, AnUnknownRevocationGivesRetryOnlyForACallThatChangedNothing) {
+  connect(client);
+  for (const ServerId server : {ServerId{1}, ServerId{2}}) get_mesh(server).set_revocation_count(1);
+  start_call(client, ContentCall{ShardFence{first_shard, DirectoryFingerprint{1}}});
+  answer_request(ContentResult{});
+  EXPECT_EQ(clients[client].get_last_result<ContentResult>().status, Status::unknown);
+  start_call(client, ContentCall{RemovalRead{file}});
+  answer_request(ContentResult{});
+  EXPECT_EQ(clients[client].get_last_result<ContentResult>().status, Status::retry);
+}
+
 }  // namespace
 }  // namespace fieldlock
