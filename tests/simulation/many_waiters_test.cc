@@ -134,6 +134,23 @@ TEST_F(ManyWaitersTest, OneUsersWaitersLeaveCapacityForAnotherUser) {
   EXPECT_EQ(create_count, 10);
 }
 
+TEST_F(ManyWaitersTest, AShardBoundsTheBytesOfItsWaitingMutations) {
+  constexpr std::size_t value_kib = 60;
+  const std::size_t max_count = options.authority.max_mutation_count / value_kib;
+  add_dead_holder(Groups::xattr, true);
+  const std::uint64_t initial_backoff_count = world.get_counters().get("client.backoff");
+  const auto make_request = [this](std::size_t /*index*/) {
+    return SetXattr{file, "user.large", std::string(value_kib << 10U, 'x')};
+  };
+  send_calls(max_count - 20, make_request);
+  world.run_for(1s);
+  ASSERT_EQ(world.get_counters().get("client.backoff"), initial_backoff_count);
+  send_calls(40, make_request);
+  world.run_for(1s);
+  EXPECT_GT(world.get_counters().get("client.backoff"), initial_backoff_count);
+  EXPECT_TRUE(world.run_until([&] { return success_count == max_count + 20; }, 120s));
+}
+
 // See the script directory_times_starve_creates.
 TEST_F(ManyWaitersTest, ACreatePassesTheBacklogOfItsDirectorysTimes) {
   constexpr std::size_t call_count = 1000;

@@ -1,5 +1,6 @@
 #include "server/shard/mutation_service.h"
 
+#include "common/protocol/mutation_weight.h"
 #include "common/protocol/validation.h"
 #include "server/namespace/mutation_planner.h"
 #include "server/transaction/transaction.h"
@@ -183,12 +184,12 @@ Task<MutationService::Execution> MutationService::execute_publication(const Shar
 }
 
 bool MutationService::has_capacity(const Mutation& mutation) const {
-  if (running_.size() < max_mutation_count_) return true;
+  if (running_weight_ < max_mutation_count_) return true;
   // Mutations that wait for one user's lock would otherwise keep all other users from the shard.
-  const auto count = running_counts_.find(mutation.credentials.uid);
-  const std::size_t user_count = count != running_counts_.end() ? count->second : 0;
-  const bool is_light_user = user_count < max_mutation_count_ / min_light_user_count;
-  return running_.size() <
+  const auto entry = user_weights_.find(mutation.credentials.uid);
+  const std::size_t user_weight = entry != user_weights_.end() ? entry->second : 0;
+  const bool is_light_user = user_weight < max_mutation_count_ / min_light_user_count;
+  return running_weight_ <
          max_mutation_count_ * (1 + (is_light_user ? 1 : 0) + (is_release(mutation) ? 2 : 0));
 }
 
@@ -206,7 +207,9 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
 
   running_.try_emplace(id);
-  ++running_counts_[mutation.credentials.uid];
+  const std::size_t weight = get_mutation_weight(mutation);
+  running_weight_ += weight;
+  user_weights_[mutation.credentials.uid] += weight;
   Scheduler& scheduler = environment_.context.scheduler;
   const TimePoint arrival_time = scheduler.get_time();
   const Publication* publication = find_publication(mutation.operation);
@@ -218,8 +221,8 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
     environment_.space.writer_recalls.record_publication_request(
         scheduler, mutation.target.inode, arrival_time, environment_.context.cluster_map.lease_duration);
   }
-  if (const auto count = running_counts_.find(mutation.credentials.uid); --count->second == 0)
-    running_counts_.erase(count);
+  running_weight_ -= weight;
+  if ((user_weights_[mutation.credentials.uid] -= weight) == 0) user_weights_.erase(mutation.credentials.uid);
   running_.extract(id).mapped().notify_all();
   if (execution.result && !execution.is_journaled)
     co_await environment_.space.state.wait_until_readable(execution.required_index);

@@ -61,14 +61,15 @@ class MutationService {
   ResultService& results_;
   FileService& files_;
   InsertionThrottle& insertion_throttle_;
-  std::size_t max_mutation_count_;
+  std::size_t max_mutation_count_;  ///< It limits `running_weight_`; see get_mutation_weight.
   std::uint64_t& executed_count_;
   RenameDelegator delegator_{environment_};
   RenameBatcher batcher_{environment_};
   /// With the later copies that wait for each. A hash table would keep the size of the largest backlog, and
   /// each access would miss the CPU cache.
   absl::btree_map<MutationId, WaitQueue> running_;
-  absl::btree_map<std::uint32_t, std::size_t> running_counts_;  ///< By uid.
+  absl::btree_map<std::uint32_t, std::size_t> user_weights_;  ///< Of `running_`, by uid.
+  std::size_t running_weight_ = 0;
 };
 
 }  // namespace fieldlock

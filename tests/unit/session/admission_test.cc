@@ -266,6 +266,14 @@ TEST(CallWeightTest, CountsTheBytesOfEveryVariablePart) {
   EXPECT_EQ(get_call_weight(Mutation{.operation = SetXattrOperation{{"name", std::string(2048, 'a')}}}), 3U);
 }
 
+TEST(CallWeightTest, CountsListsOfNumbers) {
+  EXPECT_GE(get_call_weight(ContentCall{OpenFileReport{std::vector<InodeId>(4096)}}), 32U);
+  EXPECT_GE(get_call_weight(Mutation{.retained_sequences = std::vector<SequenceRange>(128)}), 3U);
+  EXPECT_GE(get_call_weight(Mutation{.lock_fences = std::vector<LockFence>(1024)}), 16U);
+  const UnlockOperation unlock{.kept_sequences = std::vector<std::uint64_t>(256)};
+  EXPECT_GE(get_call_weight(Mutation{.operation = unlock}), 3U);
+}
+
 TEST(LoadMeterTest, CountsOnlyAWorkQueueThatDoesNotDrain) {
   LoadMeter meter;
   TimePoint now{1h};
