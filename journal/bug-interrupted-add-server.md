@@ -12,4 +12,4 @@
 membership and starts again with it, and the exit of a server that the change removes is no failure.
 Letting `wait` launch the new server was rejected: it cannot tell a local server from one that `--hosts` added and that the operator starts.
 
-**Open.** If all servers have stopped meanwhile, the failed start has stopped them again before it asks (`interrupted_replacement_after_cluster_stop`, from an independent test of this fix, by a model). No fix was built. Starting the intact servers by hand gives it someone to ask.
+**All servers stopped.** The failed start had stopped them again before it asked (`interrupted_replacement_after_cluster_stop`, from an independent test of this fix, by a model). It now waits up to 15 s until each server that it has launched answers or exits, and stops them afterwards. The first answer is not enough, because that server may lack the change.

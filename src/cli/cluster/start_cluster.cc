@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 #include <thread>
+#include <tuple>
 
 #include "cli/cluster/cluster_files.h"
 #include "cli/cluster/local_cluster.h"
@@ -96,7 +97,10 @@ class Launcher {
       if (auto launched = launch_missing_servers(); !launched) return abandon_start(launched.error());
       report.started_server_count = static_cast<std::uint32_t>(processes_.size());
       const auto status = cluster.get_status();
-      if (auto running = check_launched_servers(); !running) return abandon_start(running.error());
+      if (auto running = check_launched_servers(); !running) {
+        has_server_exited_ = true;
+        return running;
+      }
       if (!status) return abandon_start(status.error().message);
       if (!has_lost_all_data(*status)) intact_time = BootClock::now();
       if (BootClock::now() - intact_time >= lost_data_timeout) {
@@ -114,6 +118,25 @@ class Launcher {
       }
       if (elapsed >= options_.timeout) return describe_timeout(*status);
     }
+  }
+
+  /// Follows a failed start_servers, without the lock of the cluster directory. If a server has exited, it
+  /// stops the others, after it has given the files their membership.
+  [[nodiscard]] OrError<> finish_failed_start(const std::string& message) const {
+    if (!has_server_exited_) return std::unexpected(message);
+    const auto has_answered = [&](const OrError<MembershipReplies>& replies, std::size_t index) {
+      const auto server = static_cast<ServerId>(launched_servers_[index]);
+      return replies && (!replies->answers.contains(server) || replies->answers.at(server).has_value());
+    };
+    const TimePoint deadline = BootClock::now() + first_contact_timeout;
+    for (bool is_complete = false; !is_complete && BootClock::now() < deadline;) {
+      const auto replies = refresh_membership(options_.directory, StatusCall{});
+      is_complete = true;
+      for (std::size_t index = 0; index < processes_.size(); ++index)
+        is_complete =
+            is_complete && (has_answered(replies, index) || processes_[index].wait_for_exit(poll_interval));
+    }
+    return abandon_start(message);
   }
 
  private:
@@ -191,6 +214,7 @@ class Launcher {
   std::uint32_t shard_count_;
   Membership membership_;
   bool is_first_start_ = true;
+  bool has_server_exited_ = false;
   std::map<std::uint32_t, std::filesystem::path> directories_;  ///< By server id.
   std::vector<std::uint32_t> launched_servers_;
   std::vector<ServerProcess> processes_;  ///< Parallel to launched_servers_.
@@ -208,32 +232,38 @@ OrError<StartReport> start_configured_servers(const StartOptions& options) {
   report.server_count = static_cast<std::uint32_t>(configs->servers.size());
   report.warnings = list_ignored_options(options, *configs);
 
-  // Concurrent starts take turns; otherwise both would launch each server, and one would report a failure.
-  const auto lock = lock_cluster_directory(options.directory);
-  if (!lock) return std::unexpected(lock.error());
-  const auto cluster = Cluster::open(report.client_config_path);
-  if (!cluster) return std::unexpected(cluster.error().message);
-  if (auto started = Launcher{options, *executable, *configs}.start_servers(*cluster, report); !started) {
-    return std::unexpected(started.error());
-  }
+  Launcher launcher{options, *executable, *configs};
+  const OrError<> started = [&]() -> OrError<> {
+    // Concurrent starts take turns; otherwise both would launch each server, and one would report a failure.
+    const auto lock = lock_cluster_directory(options.directory);
+    if (!lock) return std::unexpected(lock.error());
+    const auto cluster = Cluster::open(report.client_config_path);
+    if (!cluster) return std::unexpected(cluster.error().message);
+    return launcher.start_servers(*cluster, report);
+  }();
+  if (!started) return std::unexpected(launcher.finish_failed_start(started.error()).error());
   return report;
 }
 
-/// Returns whether a running server has a newer membership than the files of `directory`, which then get it.
-bool learn_newer_membership(const std::filesystem::path& directory) {
+/// Gives the files of `directory` the membership of the running servers. Returns whether they then have a
+/// newer one than `old_configs`.
+bool learn_newer_membership(const std::filesystem::path& directory, const ClusterConfigs& old_configs) {
+  std::ignore = refresh_membership(directory, StatusCall{});
   const auto configs = read_local_cluster(directory);
-  if (!configs) return false;
-  const auto replies = refresh_membership(directory, StatusCall{});
-  return replies && replies->newest.version > configs->current_map.membership.version;
+  return configs && configs->current_map.membership.version > old_configs.current_map.membership.version;
 }
 
 }  // namespace
 
 OrError<StartReport> start_cluster(const StartOptions& options) {
+  const auto old_configs = read_local_cluster(options.directory);
   auto report = start_configured_servers(options);
   // An interrupted command can have committed a change that the files lack. It may remove the server whose
   // exit has failed the start.
-  if (!report) return learn_newer_membership(options.directory) ? start_configured_servers(options) : report;
+  if (!report) {
+    const bool is_outdated = old_configs && learn_newer_membership(options.directory, *old_configs);
+    return is_outdated ? start_configured_servers(options) : report;
+  }
   const auto replies =
       refresh_membership(options.directory, StatusCall{}, BootClock::now() + first_contact_timeout);
   const auto configs = replies ? read_local_cluster(options.directory) : std::unexpected(replies.error());

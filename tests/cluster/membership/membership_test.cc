@@ -134,6 +134,25 @@ TEST_F(MembershipTest, UpgradesAndDowngradesUnderLoad) {
   EXPECT_TRUE(load.wait_for_progress());
 }
 
+// See the script interrupted_replacement_after_cluster_stop.
+TEST_F(MembershipTest, AStoppedClusterStartsAlthoughItsFilesLackTheReplacementOfABrokenServer) {
+  namespace fs = std::filesystem;
+  const fs::path directory = cluster.get_cluster_directory();
+  const fs::path old_files = directory.parent_path() / "old-files";
+  // Without options, this omits the subdirectories.
+  fs::copy(directory, old_files);
+  cluster.kill_server(2);
+  expect_success({"replace-server", "2"});
+  expect_success({"stop"});
+  fs::remove(directory / "membership");
+  fs::copy(old_files, directory, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  fs::remove_all(cluster.get_server_directory(2) / "data");
+  fs::create_symlink(directory / "lost-disk/data", cluster.get_server_directory(2) / "data");
+
+  expect_success({"start"});
+  EXPECT_EQ(get_status().servers.at(2).state, ServerState::removed);
+}
+
 TEST_F(MembershipTest, UpgradeStopsAtTheFirstFailure) {
   const std::string failed_command = "echo $FIELDLOCK_SERVER_ID $FIELDLOCK_SERVER_HOST; false";
   EXPECT_EQ(run_command({"upgrade", "--restart-command", failed_command}).standard_output,
