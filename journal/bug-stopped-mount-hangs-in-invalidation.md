@@ -36,3 +36,4 @@ The hang remains if one SIGKILL reaches the child too, as for a whole cgroup, or
 No fix inside the process was found for that. In Debian's Linux 6.1.197, `fuse_dev_release` (fs/fuse/dev.c) aborts the connection only at the release of its last device, and a notification is a
 write to such a device, which keeps it open. `fuse_reverse_inval_inode` (fs/fuse/inode.c) waits for the page's lock uninterruptibly. The other callers of `fuse_abort_conn` need a live process.
 Untried: replacing every notification that can wait for a page by a system call on the mount, from a thread without the device.
+The unit `fieldlock-mount@.service` avoids the first with `KillMode=process`, and ends either with a forced, lazy unmount in `ExecStopPost` (`unit_aborts_hung_mount`). The script runs the unit's commands; no test runs it under systemd.
