@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 
-from harness import CLI, capture_result, check_condition, run_reproduction
+from harness import CLI, capture_result, check_condition, get_inode, run_reproduction
 
 
 def list_reported_inodes(*arguments):
@@ -44,7 +44,7 @@ def run_scenario(deployment):
     for command in (("data-directory", "bind"), ("data-directory", "bind"), ("scrub", "--data-directory")):
         reported_inodes |= list_reported_inodes(*command, deployment.data_directory)
     deployment.start_mount("a")
-    unreported_count = sum(capture_result(path.read_bytes) != b"old" and path.stat().st_ino not in reported_inodes
+    unreported_count = sum(capture_result(path.read_bytes) != b"old" and get_inode(path.stat()) not in reported_inodes
                            for path in paths)
     check_condition(unreported_count == 0,
                     f"{unreported_count} of {len(paths)} files have newer bytes, and are in no report")

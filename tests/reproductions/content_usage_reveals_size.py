@@ -9,7 +9,7 @@ With --control, step 3 sends a ReadCall for the size group instead.
 """
 import sys
 
-from harness import capture_result, check_condition, fieldlock, run_reproduction
+from harness import capture_result, check_condition, fieldlock, get_inode, run_reproduction
 from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 READ_CALL_INDEX, CONTENT_CALL_INDEX, USAGE_READ_INDEX, SIZE_GROUP = 0, 11, 3, 8
@@ -23,7 +23,7 @@ def run_usage_read(deployment):
     path.parent.mkdir(0o700)
     path.write_bytes(bytes(FILE_SIZE))
     path.chmod(0o600)
-    inode = path.stat().st_ino
+    inode = get_inode(path.stat())
     with fieldlock.Client(str(raw_user.config_path)) as client:
         assert capture_result(client.stat, inode) == "EACCES"
     if "--control" in sys.argv:

@@ -8,7 +8,7 @@ Expected: close fails, and another mount reads the fsynced bytes and can append.
 import os
 import resource
 
-from harness import MissedRaceError, capture_result, check_condition, run_reproduction
+from harness import MissedRaceError, capture_result, check_condition, get_inode, run_reproduction
 
 SYNCED_BYTES = b"synced bytes"
 MAX_FILE_BYTES = 1 << 30
@@ -19,7 +19,7 @@ def lose_append(deployment, client, path):
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, SYNCED_BYTES)
     os.fsync(descriptor)
-    content_path, = deployment.data_directory.glob(f"*/{os.fstat(descriptor).st_ino}")
+    content_path, = deployment.data_directory.glob(f"*/{get_inode(os.fstat(descriptor))}")
     os.write(descriptor, b"lost bytes")
     os.truncate(content_path, len(SYNCED_BYTES))
     assert capture_result(os.pwrite, descriptor, b"x", MAX_FILE_BYTES) == "EFBIG"

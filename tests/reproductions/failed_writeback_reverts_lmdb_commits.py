@@ -8,7 +8,7 @@ Expected: all four commits succeed, and their keys exist. --control leaves the c
 import subprocess
 import sys
 
-from harness import check_condition, run_reproduction
+from harness import check_condition, get_inode, run_reproduction
 from lmdb_environment import MDB_NOSUBDIR, Environment
 
 IS_CONTROL = "--control" in sys.argv
@@ -22,7 +22,7 @@ def run_command(*arguments):
 def check_commits(deployment, path, flags, lock_path):
     """Only other processes open lock_path, because a close would end the POSIX locks of this one."""
     environment = Environment(path, flags)
-    content_paths = list(deployment.data_directory.glob(f"*/{lock_path.stat().st_ino}*"))
+    content_paths = list(deployment.data_directory.glob(f"*/{get_inode(lock_path.stat())}*"))
     if not IS_CONTROL:
         run_command("chattr", "+i", *content_paths)
     committed_keys = [key for key in KEYS[:-1] if environment.put_key(key)]

@@ -14,7 +14,7 @@ import sqlite3
 import subprocess
 import sys
 
-from harness import MissedRaceError, capture_result, check_condition, run_reproduction
+from harness import MissedRaceError, capture_result, check_condition, get_inode, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 QUERY = "SELECT value, count(*) FROM jobs GROUP BY value"
@@ -27,7 +27,7 @@ def run_sql(path, statement):
 
 def write_back_on_full_disk(deployment, index_path):
     """Only other processes open index_path, because a close would end the POSIX locks of this one."""
-    content_path, = deployment.data_directory.glob(f"*/{index_path.stat().st_ino}")
+    content_path, = deployment.data_directory.glob(f"*/{get_inode(index_path.stat())}")
     # A child process would write the index back when it closes its descriptors.
     content = content_path.read_bytes()
     os.truncate(content_path, len(content.rstrip(b"\0")))

@@ -8,7 +8,7 @@ Expected: the first write fails with ETIMEDOUT and leaves the content file's len
 import fcntl
 import os
 
-from harness import capture_result, check_condition, run_reproduction
+from harness import capture_result, check_condition, get_inode, run_reproduction
 
 INITIAL_BYTES = b"x" * 100
 
@@ -22,7 +22,7 @@ def run_steps(deployment):
         path.write_bytes(INITIAL_BYTES)
         os.truncate(path, size)
         descriptor = repeat_after_timeout(os.open, mount_b / path.name, os.O_RDWR)
-        content_path, = deployment.data_directory.glob(f"*/{path.stat().st_ino}")
+        content_path, = deployment.data_directory.glob(f"*/{get_inode(path.stat())}")
         with open(content_path, "r+b") as content_file:
             path.unlink()
             repeat_after_timeout(fcntl.lockf, descriptor, fcntl.LOCK_EX, 1)

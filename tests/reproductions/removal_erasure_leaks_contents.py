@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from harness import capture_result, check_condition, run_reproduction, wait_until
+from harness import capture_result, check_condition, get_inode, run_reproduction, wait_until
 from raw_session import CALL_END, CALL_INDEX, RawSession, RawUser, encode_fields
 
 CONTENT_CALL_INDEX, IDENTITY_READ_INDEX, REMOVAL_ERASURE_INDEX = 11, 0, 5
@@ -42,7 +42,7 @@ def erase_removal_records(deployment):
         path.write_bytes(CONTENT)
     assert deployment.count_content_files(CONTENT) == len(paths)
     stop_event = threading.Event()
-    inodes = [path.stat().st_ino for path in paths]
+    inodes = [get_inode(path.stat()) for path in paths]
     sender = threading.Thread(target=capture_result, args=(send_erasures, raw_user, inodes, stop_event))
     sender.start()
     wait_until(lambda: raw_user.answer_count or raw_user.protocol_errors, 30)

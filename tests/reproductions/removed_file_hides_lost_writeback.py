@@ -6,7 +6,7 @@ Expected: that fsync fails, and one before the loss succeeds.
 """
 import os
 
-from harness import capture_result, check_condition, run_reproduction
+from harness import capture_result, check_condition, get_inode, run_reproduction
 
 SYNCED_BYTES = b"synced bytes"
 
@@ -17,7 +17,7 @@ def run_steps(deployment):
     descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
     os.write(descriptor, SYNCED_BYTES)
     os.fsync(descriptor)
-    content_path, = deployment.data_directory.glob(f"*/{os.fstat(descriptor).st_ino}")
+    content_path, = deployment.data_directory.glob(f"*/{get_inode(os.fstat(descriptor))}")
     content_descriptor = os.open(content_path, os.O_WRONLY)
     path.unlink()
     assert os.fstat(descriptor).st_nlink == 0

@@ -8,7 +8,7 @@ import os
 import sys
 import time
 
-from harness import capture_result, check_condition, run_reproduction
+from harness import capture_result, check_condition, get_inode, run_reproduction
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -20,7 +20,7 @@ def run_steps(deployment):
     reader = os.open(mount_a / "log", os.O_RDONLY)
     with open(mount_b / "log", "ab") as log_file:
         log_file.write(b"second\n")
-    (content_path,) = deployment.data_directory.glob(f"*/{os.stat(mount_b / 'log').st_ino}")
+    (content_path,) = deployment.data_directory.glob(f"*/{get_inode(os.stat(mount_b / 'log'))}")
     os.truncate(content_path, len(b"first\n"))
     if IS_CONTROL:
         os.close(reader)

@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from harness import capture_result, check_condition, failed_checks, run_reproduction, wait_until
+from harness import capture_result, check_condition, failed_checks, get_inode, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 PREFIX_BYTES = 128 << 20
@@ -32,7 +32,7 @@ def run_steps(deployment):
     for index in range(5):
         (mount_a / f"log{index}").write_bytes(b"x" * PREFIX_BYTES)
         descriptor = os.open(mount_a / f"log{index}", os.O_WRONLY | os.O_APPEND | (0 if IS_CONTROL else os.O_SYNC))
-        (content_path,) = deployment.data_directory.glob(f"*/{os.fstat(descriptor).st_ino}")
+        (content_path,) = deployment.data_directory.glob(f"*/{get_inode(os.fstat(descriptor))}")
         thread = threading.Thread(target=kill_servers_after_growth, args=(deployment, content_path))
         thread.start()
         result = capture_result(os.write, descriptor, RECORD)

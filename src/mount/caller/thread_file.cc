@@ -5,6 +5,8 @@
 #include <sstream>
 #include <string>
 
+#include "common/base/stat_numbers.h"
+
 namespace fieldlock::mount {
 
 std::optional<SystemCall> read_system_call(pid_t thread_id) {
@@ -32,7 +34,7 @@ bool is_descriptor_of(pid_t thread_id, std::uint64_t descriptor, InodeId inode) 
       fmt::format("{}/{}/fd/{}", get_proc_directory(), thread_id, static_cast<int>(descriptor));
   struct statx status{};
   return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
-         InodeId{status.stx_ino} == inode;
+         to_inode_id(status.stx_ino) == inode;
 }
 
 }  // namespace fieldlock::mount

@@ -15,6 +15,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/base/stat_numbers.h"
 #include "mount/caller/caller_state.h"
 
 namespace fieldlock::mount {
@@ -24,7 +25,7 @@ namespace {
 std::optional<dev_t> find_root_device(const char* path, int directory = AT_FDCWD) {
   struct statx status{};
   if (::statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
-      InodeId{status.stx_ino} != root_inode)
+      to_inode_id(status.stx_ino) != root_inode)
     return std::nullopt;
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }

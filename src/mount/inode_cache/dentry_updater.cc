@@ -11,6 +11,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/base/stat_numbers.h"
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 #include "mount/fuse/errors.h"
@@ -211,8 +212,8 @@ std::map<InodeId, Credentials> DentryUpdater::list_working_directories() const {
        process.increment(error)) {
     const auto status = read_cached_status(process->path() / "cwd");
     // A match on another file system only causes a needless check.
-    if (status && directories_.find_names(InodeId{status->stx_ino}))
-      owners[InodeId{status->stx_ino}] = {.uid = status->stx_uid, .gid = status->stx_gid};
+    if (status && directories_.find_names(to_inode_id(status->stx_ino)))
+      owners[to_inode_id(status->stx_ino)] = {.uid = status->stx_uid, .gid = status->stx_gid};
   }
   return owners;
 }

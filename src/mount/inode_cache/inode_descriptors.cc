@@ -12,6 +12,7 @@
 #include <array>
 #include <utility>
 
+#include "common/base/stat_numbers.h"
 #include "mount/caller/proc_directory.h"
 
 namespace fieldlock::mount {
@@ -40,7 +41,8 @@ void close_descriptor(int descriptor) {
 bool is_inode(int directory, const char* name, dev_t device, InodeId inode) {
   struct statx status{};
   return ::statx(directory, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
-         InodeId{status.stx_ino} == inode && makedev(status.stx_dev_major, status.stx_dev_minor) == device;
+         to_inode_id(status.stx_ino) == inode &&
+         makedev(status.stx_dev_major, status.stx_dev_minor) == device;
 }
 
 int open_thread_descriptor(pid_t thread_id, dev_t device, InodeId inode) {

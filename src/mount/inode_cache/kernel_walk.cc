@@ -8,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "common/base/stat_numbers.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/fuse/request_wait.h"
 
@@ -31,7 +32,7 @@ int walk_names(const std::vector<std::string>& names, InodeId directory, TimePoi
     }
     if (&name == &names.back()) {
       const bool is_covered = (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-      return is_covered || InodeId{status.stx_ino} == directory ? 0 : ENOENT;
+      return is_covered || to_inode_id(status.stx_ino) == directory ? 0 : ENOENT;
     }
     if (!S_ISDIR(status.stx_mode)) return ENOTDIR;
     if (::chdir(name.c_str()) != 0) return errno;

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "common/base/clock.h"
+#include "common/base/stat_numbers.h"
 #include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
@@ -49,7 +50,7 @@ blkcnt_t count_sectors(std::uint64_t byte_count) {
 struct stat convert_attributes(const Attributes& attributes, std::uint64_t device_number) {
   struct stat status{};
   status.st_rdev = device_number;
-  status.st_ino = std::to_underlying(attributes.inode);
+  status.st_ino = to_stat_number(attributes.inode);
   status.st_mode = get_type_bits(attributes.type) | attributes.ownership->mode;
   status.st_uid = attributes.ownership->uid;
   status.st_gid = attributes.ownership->gid;

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/base/stat_numbers.h"
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
 #include "mount/operations/file_system.h"
@@ -285,7 +286,7 @@ void handle_readdir(const Request& request, fuse_ino_t /*directory*/, std::size_
   std::size_t byte_count = 0;
   while (const DirectoryStream::Entry* entry = stream.find_entry(offset)) {
     struct stat status{};
-    status.st_ino = std::to_underlying(entry->inode);
+    status.st_ino = to_stat_number(entry->inode);
     status.st_mode = get_type_bits(entry->type);
     const std::size_t free_bytes = max_bytes - byte_count;
     const std::size_t entry_bytes = fuse_add_direntry(request.handle, buffer.data() + byte_count, free_bytes,

@@ -18,6 +18,7 @@
 
 #include "cluster/mount/mount_fixture.h"
 #include "cluster/mount/run_as_user.h"
+#include "common/base/stat_numbers.h"
 #include "common/config/server_config.h"
 
 namespace fieldlock {
@@ -169,7 +170,7 @@ TEST_F(MountCreate, AFileTakesTwoCommitsAndTwoReadsAndItsRenameOneAndTwoMore) {
 
 TEST_F(MountCreate, AFileHasItsInodeNumberAndOneKernelInodeUnderEveryName) {
   const std::string name = create_file();
-  EXPECT_EQ(InodeId{stat_path(get_path(name)).st_ino},
+  EXPECT_EQ(to_inode_id(stat_path(get_path(name)).st_ino),
             client_->stat("/out/" + name).value().attributes.inode);
 
   // A write must reach the pages of a reader that has opened the file under another name.

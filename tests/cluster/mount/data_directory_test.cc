@@ -7,6 +7,7 @@
 
 #include "cluster/maintenance/maintenance_support.h"
 #include "cluster/mount/mount_fixture.h"
+#include "common/base/stat_numbers.h"
 #include "common/config/first_start_marker.h"
 
 namespace fieldlock {
@@ -106,7 +107,7 @@ TEST_F(DataDirectoryTest, ConcurrentFirstMountsAgreeOnOneDirectory) {
 TEST_F(DataDirectoryTest, AMountOfEmptiedServersTouchesNoContents) {
   TestMount mount{cluster_, "mount"};
   write_path(mount.get_path("file"), "original");
-  const InodeId inode{stat_path(mount.get_path("file")).st_ino};
+  const InodeId inode = to_inode_id(stat_path(mount.get_path("file")).st_ino);
   const fs::path content_path = get_content_path("/file");
   // The mount's first call after the pause must fail, whether or not its own check has run.
   mount.send_signal(SIGSTOP);
@@ -314,7 +315,9 @@ TEST_F(DataDirectoryTest, ImportedFilesFailUntilAnImportCopiesTheirContents) {
   write_path(mount.get_path("copy/changed"), "by user");
 
   const fs::path partial_copy =
-      directory_ / fmt::format("import/{}.0123", stat_path(mount.get_path("copy/file")).st_ino);
+      directory_ /
+      fmt::format("import/{}.0123",
+                  std::to_underlying(to_inode_id(stat_path(mount.get_path("copy/file")).st_ino)));
   fs::create_directory(partial_copy.parent_path());
   write_path(partial_copy, "fi");
   const json report =
