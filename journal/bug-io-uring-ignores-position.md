@@ -49,6 +49,7 @@ append of such a handle.
 Programs open logs with those flags far more often than they read them at the position through `io_uring`. The mount cannot refuse only the wrong reads:
 `fuse_direct_IO` (fs/fuse/file.c) copies `ki_pos` into a local variable, and its request equals that of a read at an explicit offset.
 In Linux 7.3.11, `fuse_direct_read_iter` still sends every asynchronous read that way.
+A second reading, at mainline commit 2300418, agrees: `fuse_direct_IO` advances only its local `pos`. This read does send a request, but no field of the request or of the reply concerns the position.
 
 ## Second fix, undone
 

@@ -76,4 +76,4 @@ answers `EINTR`. Cost: one `poll` for each lookup and each step of a path, and a
 
 A compute node can act as any owner but root, and `getcwd` needs no permission. So before it uses the placeholder, the mount searches the parent as its owner. The script
 failed before. It costs a `stat` and possibly a listing for each closed ancestor. The placeholder remains beneath root's closed directories, and on a mount for one user:
-the servers would have to reveal a name to a certificate that may not list it.
+the servers would have to reveal a name to a certificate that may not list it. And `getcwd` [sends no request](mount-kernel-state.md#-and-getcwd), so the mount cannot fail it instead.

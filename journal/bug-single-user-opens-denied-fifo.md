@@ -9,3 +9,4 @@ Open. Recorded with [the mount's permissions](mount-kernel-state.md#permissions)
   With a certificate for uid 1000, a caller with uid 2000 got `EACCES` for uid 1000's file of mode 600, which it can open today. Root still opened the denied FIFO.
 - **Judged, and not built.** Setting the option only if the mounting user's ids equal the certificate's: each process has its own groups, and without root the mount cannot tell a permission check from a `stat`, so each path would
   gather all its directories. Refusing the lookup while the caller is in `open`: a descriptor from `O_PATH` is reopened without a lookup, and a mount that is not root's often cannot trace its callers.
+- **Confirmed** at mainline commit b212829: without that option, `fuse_permission` returns 0 without a request unless the mask has `MAY_ACCESS` or `MAY_CHDIR`, or asks to execute a regular file.

@@ -19,6 +19,8 @@ The mount polls only its own `mountinfo`. An open `mountinfo` of another namespa
 has lost its name but still exists, the mount reads the `mountinfo` of every namespace in `/proc`. If one has a mount beneath it, the dentry moves, and that lookup gives `EINTR`.
 
 Cost: one scan of `/proc` for each cached directory that another client renames. A namespace without a process in the mount's PID namespace stays invisible.
+The kernel sends no request about that unmount: `d_invalidate` (fs/dcache.c) calls `detach_mounts` for every mount point beneath a dentry whose revalidation has failed, and the lookup that decides it does not say that any exists.
+The only answers that keep the dentry are success, which would be a wrong binding, and `EINTR` or `ENOMEM`, which would fail every lookup of an old name.
 
 ## A denied lookup on a mount for one user
 

@@ -52,7 +52,8 @@ So the mount walks the new path through its own mount point.
 
 - The permission getattr precedes each `..`. The mount compares parents there, and moves the dentry before it replies. So
   `..` is exact, also after a pause.
-- No request precedes `getcwd`, so it cannot be exact. The mount checks `/proc/*/cwd` twice a second. Checking every cached
+- No request precedes `getcwd`, so it cannot be exact. At mainline commit b1c8e20, the system call only joins the names of the dentries (`prepend_path`), under `rcu_read_lock`.
+  The mount checks `/proc/*/cwd` twice a second. Checking every cached
   directory instead would overflow the client's cache after a `find`.
 - `__d_unalias` only tries the rename lock, and fails with `ESTALE`. So a lookup does not prove a move, and `DirectoryTable`
   keeps a confirmed and a latest name. It also follows that a `rename` of a directory that was moved elsewhere blocks its own
