@@ -1,11 +1,6 @@
 #include "history/counter_bounds.h"
 
 namespace fieldlock::history {
-namespace {
-
-Range subtract_ends(Range left, Range right) { return {left.low - right.low, left.high - right.high}; }
-
-}  // namespace
 
 CounterBounds::Snapshot& CounterBounds::append_snapshot(Time now) {
   if (snapshots_.back().time != now) snapshots_.push_back(snapshots_.back());

@@ -22,8 +22,11 @@ struct Range {
   }
 };
 
-/// Bounds of one directory statistic. A read includes every change that ended before it started, and any
-/// subset of the concurrent ones.
+/// Inverts `right + result`.
+inline Range subtract_ends(Range left, Range right) { return {left.low - right.low, left.high - right.high}; }
+
+/// Bounds of one directory statistic or link count. A read includes every change that ended before it
+/// started, and any subset of the concurrent ones.
 class CounterBounds {
  public:
   /// Widens the possible delta of an unfinished call from `old_delta` to `new_delta`. Both contain zero.

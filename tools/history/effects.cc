@@ -19,7 +19,7 @@ std::vector<Version*> Effects::announce(const std::vector<Trace>& explanations, 
       });
       if (version == bucket.end()) {
         version =
-            bucket.insert(version, &model_.add_version(*write.destination, write.value, index_, start_));
+            bucket.insert(version, &model_.add_version(*write.destination, write.value, index_, call_.start));
         (*version)->announce_time = now;
         (*version)->first_end = min_time;
         versions_.push_back(*version);
@@ -38,6 +38,10 @@ std::vector<Version*> Effects::announce(const std::vector<Trace>& explanations, 
       const Range widened = effect->announced.unite(delta.range);
       delta.counter->announce(effect->announced, widened, now);
       effect->announced = effect->committed = widened;
+    }
+    for (const LoggedDelta& delta : trace.logged_deltas) {
+      if (std::ranges::count(logs_, delta.log) == 0) logs_.push_back(delta.log);
+      delta.log->announce(index_, call_, delta);
     }
   }
   return added;
@@ -86,9 +90,9 @@ void Effects::commit(const std::vector<Trace>& explanations, Time now) {
   }
   for (const Write& write : explanations.front().writes) {
     if (!is_always_written(explanations, write.destination)) continue;
-    write.destination->supersede(index_, start_, now, now);
+    write.destination->supersede(index_, call_.start, now, now);
     if (write.destination->get_key().field == Field::links)
-      write.destination->expire_underived(index_, start_, now);
+      write.destination->expire_underived(index_, call_.start, now);
   }
   for (CounterEffect& effect : counters_) {
     const auto get_delta = [&](const Trace& trace) {
@@ -98,12 +102,19 @@ void Effects::commit(const std::vector<Trace>& explanations, Time now) {
     effect.committed = get_delta(explanations.front());
     for (const Trace& trace : explanations) effect.committed = effect.committed.unite(get_delta(trace));
   }
+  for (ChangeLog* log : logs_) {
+    std::vector<const GroupDelta*> deltas;
+    deltas.reserve(explanations.size());
+    for (const Trace& trace : explanations) deltas.push_back(trace.find_delta(log));
+    log->commit(index_, call_, deltas);
+  }
 }
 
 void Effects::settle_deltas(Time now) {
   for (const CounterEffect& effect : counters_)
     effect.counter->settle(effect.announced, effect.committed, now);
   counters_.clear();
+  for (ChangeLog* log : std::exchange(logs_, {})) log->settle(index_, now);
 }
 
 }  // namespace fieldlock::history

@@ -7,7 +7,7 @@ namespace fieldlock::history {
 /// What one mutation may have changed in the model.
 class Effects {
  public:
-  Effects(Model& model, CallIndex index, Time start) : model_(model), index_(index), start_(start) {}
+  Effects(Model& model, CallIndex index, const Call& call) : model_(model), index_(index), call_(call) {}
 
   /// Adds the writes and deltas of `explanations` as possible. Returns the new versions.
   std::vector<Version*> announce(const std::vector<Trace>& explanations, Time now);
@@ -36,13 +36,14 @@ class Effects {
 
   Model& model_;
   CallIndex index_;
-  Time start_;
+  const Call& call_;
   std::vector<Version*> versions_;
   std::vector<Version*> live_versions_;  ///< Those of versions_ that were live at the latest revision.
   /// Sets of links are too many for a linear search. Other values are not in the key, because two inodes
   /// become equal once both are untracked.
   std::map<std::pair<const Register*, Links>, std::vector<Version*>> buckets_;
   std::vector<CounterEffect> counters_;
+  std::vector<ChangeLog*> logs_;
 };
 
 /// Returns whether every one of `explanations` writes `destination`.

@@ -9,6 +9,11 @@ const Write* Trace::find_write(const Register* destination) const {
   return position != writes.end() ? &*position : nullptr;
 }
 
+const GroupDelta* Trace::find_delta(const ChangeLog* log) const {
+  const auto position = std::ranges::find(logged_deltas, log, &LoggedDelta::log);
+  return position != logged_deltas.end() ? &*position : nullptr;
+}
+
 bool Execution::advance() {
   for (const auto& state : current_states_) *state.second += represented_count_;
   represented_count_ = 1;
@@ -151,9 +156,32 @@ void Execution::write(const RegisterKey& key, Value value) {
 }
 
 void Execution::add_delta(InodeId directory, Statistic statistic, Range range) {
-  CounterBounds* counter = &model_.get_directory(directory).get_bounds(statistic);
-  auto delta = std::ranges::find(trace_.deltas, counter, &Delta::counter);
-  if (delta == trace_.deltas.end()) delta = trace_.deltas.insert(delta, {counter});
+  add_counter_delta(model_.get_directory(directory).get_bounds(statistic), range);
+  Range& sum = get_group_delta(directory).ranges.at(std::to_underlying(statistic));
+  sum = sum + range;
+}
+
+void Execution::add_link_count_delta(InodeId inode, std::int64_t change) {
+  LinkCountModel& count = model_.get_link_count(inode);
+  add_counter_delta(count.bounds, {change, change});
+  // A link count is linearizable, so all its changes share one key.
+  const GroupDelta::OrderKey key{inode, {}};
+  get_group_delta(count.changes) = {{Range{change, change}}, {key}, {key}};
+}
+
+GroupDelta& Execution::get_group_delta(InodeId directory) {
+  return get_group_delta(model_.get_directory(directory).changes);
+}
+
+GroupDelta& Execution::get_group_delta(ChangeLog& log) {
+  std::vector<LoggedDelta>& deltas = trace_.logged_deltas;
+  const auto delta = std::ranges::find(deltas, &log, &LoggedDelta::log);
+  return delta != deltas.end() ? *delta : deltas.emplace_back(LoggedDelta{{}, &log});
+}
+
+void Execution::add_counter_delta(CounterBounds& counter, Range range) {
+  auto delta = std::ranges::find(trace_.deltas, &counter, &Delta::counter);
+  if (delta == trace_.deltas.end()) delta = trace_.deltas.insert(delta, {&counter});
   delta->range = delta->range + range;
 }
 

@@ -32,6 +32,10 @@ struct Delta {
   Range range;
 };
 
+struct LoggedDelta : GroupDelta {
+  ChangeLog* log = nullptr;
+};
+
 /// The pages of a listing before the current one.
 struct Traversal {
   InodeId directory{};  ///< Zero if the pages do not determine it.
@@ -44,6 +48,7 @@ struct Trace {
   std::vector<Observation> observations;
   std::vector<Write> writes;
   std::vector<Delta> deltas;
+  std::vector<LoggedDelta> logged_deltas;  ///< The same, by group of counters.
   // A successful mutation applies between these times.
   Time min_update_time = min_time;
   Time max_update_time = max_time;
@@ -57,6 +62,7 @@ struct Trace {
   std::string detail;  ///< What differed from the recorded result.
 
   [[nodiscard]] const Write* find_write(const Register* destination) const;
+  [[nodiscard]] const GroupDelta* find_delta(const ChangeLog* log) const;
 };
 
 struct ExecutionInput {
@@ -158,6 +164,9 @@ class Execution {
 
   void write(const RegisterKey& key, Value value);
   void add_delta(InodeId directory, Statistic statistic, Range range);
+  /// Returns the change of the directory's statistics, to which the caller adds its keys.
+  [[nodiscard]] GroupDelta& get_group_delta(InodeId directory);
+  void add_link_count_delta(InodeId inode, std::int64_t change);
 
  private:
   struct Choice {
@@ -196,6 +205,9 @@ class Execution {
 
   /// Adds one alternative of the next read to the trace.
   const Observation& choose_observation();
+
+  [[nodiscard]] GroupDelta& get_group_delta(ChangeLog& log);
+  void add_counter_delta(CounterBounds& counter, Range range);
 
   void narrow_update_time(const Observation& observation);
 

@@ -59,6 +59,7 @@ bool add_size_delta(Execution& execution, InodeId inode, std::uint64_t new_size)
   if (holder == InodeId{}) return false;
   const auto size = static_cast<std::int64_t>(new_size);
   execution.add_delta(holder, Statistic::byte_count, Range{size, size} + -get_size_range(execution, inode));
+  order_byte_change(execution, inode, holder);
   return true;
 }
 
@@ -74,6 +75,12 @@ Range get_size_range(Execution& execution, InodeId inode) {
   };
   execution.verify<std::uint64_t>({inode, Field::size}, Check::field_group, execution.get_start(), include);
   return range.value_or(Range{});
+}
+
+void order_byte_change(Execution& execution, InodeId inode, InodeId directory) {
+  GroupDelta& delta = execution.get_group_delta(directory);
+  delta.required_keys.emplace_back(inode, ParentLink{});
+  delta.produced_keys.emplace_back(inode, ParentLink{});
 }
 
 bool require_xattr_access(Execution& execution, InodeId inode, std::string_view name,

@@ -8,7 +8,7 @@
 #include <deque>
 #include <map>
 
-#include "history/counter_bounds.h"
+#include "history/change_log.h"
 #include "history/register.h"
 
 namespace fieldlock::history {
@@ -34,7 +34,7 @@ struct InodeModel {
   FileType type = FileType::file;
   /// Too many renames of this file were concurrent to follow it. Its attributes are no longer checked.
   bool is_untracked = false;
-  /// Too many changes of its links were concurrent. Its link count and its bytes are no longer checked.
+  /// Too many changes of its links were concurrent. Its bytes and its parent are no longer checked.
   bool has_untracked_links = false;
   std::string_view link_target;
   std::vector<InodeId> parents;  ///< Directories that may ever have held it.
@@ -43,6 +43,7 @@ struct InodeModel {
 
 struct DirectoryModel {
   std::array<CounterBounds, statistic_count> statistics;
+  ChangeLog changes;
   bool has_untracked_bytes = false;
   std::vector<Register*> names;                       ///< Names that may ever have been present.
   absl::flat_hash_set<Register*> subdirectory_names;  ///< Those that may ever have held a directory.
@@ -50,6 +51,13 @@ struct DirectoryModel {
   [[nodiscard]] CounterBounds& get_bounds(Statistic statistic) {
     return statistics.at(std::to_underlying(statistic));
   }
+};
+
+/// What links and unlinks have added to a non-directory's first link. It stays exact where the sets of links
+/// are too many to track.
+struct LinkCountModel {
+  CounterBounds bounds;
+  ChangeLog changes;
 };
 
 /// The values that mutations may have given to any untracked file.
@@ -80,6 +88,7 @@ class Model {
   [[nodiscard]] std::optional<InodeId> find_inode(InodeId number) const;
   [[nodiscard]] const InodeModel& get_inode(InodeId inode) const { return inodes_.at(inode); }
   [[nodiscard]] DirectoryModel& get_directory(InodeId directory) { return directories_[directory]; }
+  [[nodiscard]] LinkCountModel& get_link_count(InodeId inode) { return link_counts_[inode]; }
   [[nodiscard]] Register& get_register(const RegisterKey& key);
 
   /// Returns the part of `group` that the model follows.
@@ -116,6 +125,7 @@ class Model {
   std::deque<Version> versions_;
   absl::flat_hash_map<InodeId, InodeModel> inodes_;
   absl::node_hash_map<InodeId, DirectoryModel> directories_;
+  absl::node_hash_map<InodeId, LinkCountModel> link_counts_;
   absl::flat_hash_set<const Register*> bound_names_;
   absl::flat_hash_map<InodeId, InodeId> placeholders_;  ///< By inode number.
   std::vector<InodeId> possible_placeholders_;

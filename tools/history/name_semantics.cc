@@ -80,13 +80,29 @@ void count_name(Execution& execution, InodeId directory, InodeId inode, std::int
                       {change, change});
 }
 
+/// Orders the change of a regular file's link after the earlier changes of that link, and if it is the oldest
+/// link, after those of the file's bytes.
+void order_link_change(Execution& execution, InodeId inode, const Links& old_links, const Links& links,
+                       ParentLink from, ParentLink to) {
+  if (execution.get_type(inode) != FileType::file || from.directory == to.directory) return;
+  if (from != ParentLink{}) execution.get_group_delta(from.directory).required_keys.emplace_back(inode, from);
+  if (to != ParentLink{}) execution.get_group_delta(to.directory).produced_keys.emplace_back(inode, to);
+  if (from != old_links.front()) return;
+  order_byte_change(execution, inode, from.directory);
+  if (links.empty() || links.front().directory == from.directory) return;
+  order_byte_change(execution, inode, links.front().directory);
+  execution.get_group_delta(links.front().directory).required_keys.emplace_back(inode, links.front());
+}
+
 /// Replaces the link `from` of `inode` with `to`; either may be null. Returns false if `from` is no link.
 bool change_link(Execution& execution, InodeId inode, const Entry* from, const Entry* to) {
   if (from != nullptr) count_name(execution, from->directory, inode, -1);
   if (to != nullptr) count_name(execution, to->directory, inode, 1);
+  const bool is_child = is_directory(execution, inode);
+  if (!is_child && inode != any_file && (from == nullptr || to == nullptr))
+    execution.add_link_count_delta(inode, from == nullptr ? 1 : -1);
   if (execution.get_model().has_untracked_links(inode)) return true;
   const RegisterKey key{inode, Field::links};
-  const bool is_child = is_directory(execution, inode);
   const ParentLink from_link = from != nullptr ? make_link(execution, *from, inode) : ParentLink{};
   const ParentLink to_link = to != nullptr ? make_link(execution, *to, inode) : ParentLink{};
   const auto keep_if_consistent = [&](const Links& links) {
@@ -110,6 +126,7 @@ bool change_link(Execution& execution, InodeId inode, const Entry* from, const E
     execution.add_delta(old_holder, Statistic::byte_count, -size);
     if (!links.empty()) execution.add_delta(links.front().directory, Statistic::byte_count, size);
   }
+  order_link_change(execution, inode, old_links, links, from_link, to_link);
   execution.write(key, std::move(links));
   execution.get_trace().writes.back().old_links = std::move(old_links);
   return true;
@@ -134,6 +151,7 @@ void create_inode(Execution& execution, const Location& location, FileType type,
   const InodeId inode = execution.get_input().created_inode;
   bind_name(execution, *entry, inode);
   count_name(execution, entry->directory, inode, 1);
+  if (type == FileType::file) order_byte_change(execution, inode, entry->directory);
   execution.write({inode, Field::ownership}, *ownership);
   execution.write({inode, Field::links}, Links{make_link(execution, *entry, inode)});
   if (type != FileType::directory) execution.write({inode, Field::size}, size);

@@ -14,20 +14,47 @@ const Request::Reply& get_reply(const Execution& execution, const Request& /*req
   return std::get<typename Request::Reply>(*execution.get_input().call.reply);
 }
 
-bool verify_statistic(Execution& execution, InodeId directory, Statistic statistic, std::uint64_t value) {
-  DirectoryModel& model = execution.get_model().get_directory(directory);
-  Trace& trace = execution.get_trace();
-  if (statistic == Statistic::byte_count && model.has_untracked_bytes) {
-    trace.undecided = Check::direct_statistics;
-    return true;
+/// Verifies the values of one group of counters, which have `names`.
+bool verify_counters(Execution& execution, const ChangeLog& changes, std::span<const char* const> names,
+                     std::span<const std::int64_t> values, std::span<const Range> bounds) {
+  std::string& detail = execution.get_trace().detail;
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (bounds[index].low <= values[index] && values[index] <= bounds[index].high) continue;
+    detail = fmt::format("{} from {} to {}, not {}", names[index], bounds[index].low, bounds[index].high,
+                         values[index]);
+    return false;
   }
-  const Range bounds = model.get_bounds(statistic).get_bounds(execution.get_start());
-  trace.counted = trace.last_check = Check::direct_statistics;
-  if (bounds.contains(value)) return true;
-  constexpr std::array names{"file_count", "subdirectory_count", "byte_count"};
-  trace.detail = fmt::format("{} from {} to {}, not {}", names.at(std::to_underlying(statistic)), bounds.low,
-                             bounds.high, value);
+  if (changes.may_return(values, bounds, execution.get_start())) return true;
+  detail = fmt::format("{} that some order of the concurrent changes gives, not {}",
+                       fmt::join(names.first(values.size()), ", "), fmt::join(values, ", "));
   return false;
+}
+
+bool verify_statistics(Execution& execution, InodeId directory, const DirstatGroup& seen) {
+  const DirectoryModel& model = execution.get_model().get_directory(directory);
+  Trace& trace = execution.get_trace();
+  trace.counted = trace.last_check = Check::direct_statistics;
+  if (model.has_untracked_bytes) trace.undecided = Check::direct_statistics;
+  constexpr std::array names{"file_count", "subdirectory_count", "byte_count"};
+  const std::array values{static_cast<std::int64_t>(seen.file_count),
+                          static_cast<std::int64_t>(seen.subdirectory_count),
+                          static_cast<std::int64_t>(seen.byte_count)};
+  std::array<Range, statistic_count> bounds;
+  std::ranges::transform(model.statistics, bounds.begin(), [&](const CounterBounds& counter) {
+    return counter.get_bounds(execution.get_start());
+  });
+  return verify_counters(execution, model.changes, names,
+                         std::span{values}.first(statistic_count - (model.has_untracked_bytes ? 1 : 0)),
+                         bounds);
+}
+
+bool verify_link_count(Execution& execution, InodeId inode, std::uint32_t link_count) {
+  if (execution.get_type(inode) == FileType::directory) return true;
+  const LinkCountModel& model = execution.get_model().get_link_count(inode);
+  execution.get_trace().last_check = Check::field_group;
+  return verify_counters(execution, model.changes, std::array{"link_count"},
+                         std::array{std::int64_t{link_count}},
+                         std::array{model.bounds.get_bounds(execution.get_start()) + Range{1, 1}});
 }
 
 /// The count must include each name that is certainly present, and no name that is certainly absent.
@@ -103,14 +130,11 @@ bool verify_attributes(Execution& execution, InodeId inode, const Attributes& se
   const auto matches_mtime = [&](Mtime mtime) { return !mtime || *mtime == seen.size->mtime_ns; };
   return (!seen.ownership || verify(Field::ownership, std::type_identity<Ownership>{}, matches_ownership)) &&
          (!seen.link || !has_links || verify(Field::links, std::type_identity<Links>{}, matches_links)) &&
+         (!seen.link || verify_link_count(execution, inode, seen.link->link_count)) &&
          (!seen.size || (verify(Field::size, std::type_identity<std::uint64_t>{}, matches_size) &&
                          verify(Field::mtime, std::type_identity<Mtime>{}, matches_mtime))) &&
          (!seen.xattr || verify_xattr_count(execution, inode, seen.xattr->xattr_count)) &&
-         (!seen.dirstat ||
-          (verify_statistic(execution, inode, Statistic::file_count, seen.dirstat->file_count) &&
-           verify_statistic(execution, inode, Statistic::subdirectory_count,
-                            seen.dirstat->subdirectory_count) &&
-           verify_statistic(execution, inode, Statistic::byte_count, seen.dirstat->byte_count)));
+         (!seen.dirstat || verify_statistics(execution, inode, *seen.dirstat));
 }
 
 bool verify_entry(Execution& execution, InodeId directory, const DirectoryEntry& entry) {

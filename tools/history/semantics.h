@@ -39,6 +39,9 @@ inline constexpr std::uint64_t max_tracked_size_bytes = std::uint64_t{1} << 44U;
 
 /// Returns the sizes that `inode` may have during the call. Zero unless it is a tracked regular file.
 Range get_size_range(Execution& execution, InodeId inode);
+/// Orders the execution's change of `directory` with the other changes of the size and the oldest link of
+/// `inode`.
+void order_byte_change(Execution& execution, InodeId inode, InodeId directory);
 
 /// Returns false if the execution ends because the xattr `name` of `inode` is not accessible.
 bool require_xattr_access(Execution& execution, InodeId inode, std::string_view name,

@@ -102,7 +102,7 @@ ExecutionInput Sweep::make_input(CallIndex index, bool is_final) const {
 void Sweep::start_call(CallIndex index) {
   const Call& call = calls_[index];
   if (!call.is_mutation() || !call.may_have_applied()) return;
-  open_mutations_.emplace(index, OpenMutation{Effects{model_, index, call.start}, call.start});
+  open_mutations_.emplace(index, OpenMutation{Effects{model_, index, call}, call.start});
   announce_queue_.push_back(index);
 }
 

@@ -98,6 +98,14 @@ struct LastLinkQuery {
   auto operator<=>(const LastLinkQuery&) const = default;
 };
 
+/// Whether the link is the oldest of the inode, and so counts its bytes.
+struct OldestLinkQuery {
+  using Fact = bool;
+  InodeId inode{};
+  std::uint64_t link_id = 0;
+  auto operator<=>(const OldestLinkQuery&) const = default;
+};
+
 /// The parent of a directory; zero if it does not exist.
 struct ParentQuery {
   using Fact = InodeId;
@@ -168,7 +176,7 @@ struct DelegationQuery {
 
 using Query = std::variant<NameQuery, OwnershipQuery, LinkTargetQuery, LastLinkQuery, ParentQuery,
                            LayoutQuery, ContributorsQuery, HasPartQuery, PartRemovalQuery, MtimeVersionQuery,
-                           FenceQuery, DelegationQuery, LockFenceQuery>;
+                           FenceQuery, DelegationQuery, LockFenceQuery, OldestLinkQuery>;
 using AnyFact = std::variant<bool, std::uint64_t, InodeId, Layout, std::vector<ShardId>, NameQuery::Fact,
                              OwnershipQuery::Fact, LinkTargetQuery::Fact, PartRemovalQuery::Fact>;
 

@@ -39,8 +39,14 @@ Status MutationPlanner::remove_link(const EntryRow& entry) {
   if (entry.type == FileType::directory) return remove_directory(entry.inode);
   const ShardId shard = get_home_shard(entry.inode);
   lock_link(entry.inode, entry.link_id);
-  if (planner_.read(shard, LastLinkQuery{entry.inode}, entry.link_id == 0))
+  if (planner_.read(shard, LastLinkQuery{entry.inode}, entry.link_id == 0)) {
     lock_for_removal(entry.inode, entry.type);
+  } else if (entry.type == FileType::file &&
+             (entry.link_id == 0 ||
+              planner_.read(shard, OldestLinkQuery{entry.inode, entry.link_id}, false))) {
+    // The next link inherits the bytes, so this change commutes with no change of another link.
+    planner_.lock(LockKey::for_group(entry.inode, Groups::link), LockMode::exclusive);
+  }
   planner_.add_step(shard, RemoveLinkStep{entry.inode, entry.link_id});
   return Status::ok;
 }

@@ -44,6 +44,11 @@ bool QueryEvaluator::operator()(const LastLinkQuery& query) const {
          row->link.link_count <= 1 + workspace_.get_namespace().locks.count_earlier_holders(key, owner_);
 }
 
+bool QueryEvaluator::operator()(const OldestLinkQuery& query) const {
+  const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
+  return row && row->oldest_link_id == query.link_id;
+}
+
 InodeId QueryEvaluator::operator()(const ParentQuery& query) const {
   const std::optional<InodeRow> row = workspace_.read_inode(query.directory);
   return row ? row->link.parent : InodeId{};

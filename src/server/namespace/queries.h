@@ -22,6 +22,7 @@ class QueryEvaluator {
   OwnershipQuery::Fact operator()(const OwnershipQuery& query) const;
   LinkTargetQuery::Fact operator()(const LinkTargetQuery& query) const;
   bool operator()(const LastLinkQuery& query) const;
+  bool operator()(const OldestLinkQuery& query) const;
   InodeId operator()(const ParentQuery& query) const;
   Layout operator()(const LayoutQuery& query) const;
   std::vector<ShardId> operator()(const ContributorsQuery& query) const;

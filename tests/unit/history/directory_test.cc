@@ -1,3 +1,5 @@
+#include <set>
+
 #include "unit/history/history_builder.h"
 
 namespace fieldlock::history {
@@ -36,14 +38,75 @@ TEST(ListingCheck, PagesTogetherHoldEachNameOnce) {
   EXPECT_TRUE(history.with(30, 40, last_page, ListReply{{file_entry, other_entry}}).violates(Check::listing));
 }
 
-TEST(StatisticsCheck, SumMayIncludeAnySubsetOfConcurrentChanges) {
+TEST(StatisticsCheck, SumMayIncludeAnySubsetOfConcurrentChangesOfDifferentFiles) {
   const auto history =
-      HistoryBuilder{}.with(10, 20, Create{"/d/g"}, InodeReply{other_inode}).with(30, 40, Unlink{"/d/g"});
+      HistoryBuilder{}.with(10, 20, Create{"/d/g"}, InodeReply{other_inode}).with(30, 40, Unlink{"/d/f"});
   for (const std::uint64_t count : {0, 1, 2}) {
     EXPECT_TRUE(history.with(5, 50, Stat{"/d"}, make_dirstat(count)).passes(Check::direct_statistics));
   }
   EXPECT_TRUE(history.with(5, 50, Stat{"/d"}, make_dirstat(3)).violates(Check::direct_statistics));
   EXPECT_TRUE(history.with(21, 29, Stat{"/d"}, make_dirstat(1)).violates(Check::direct_statistics));
+}
+
+/// Returns the values among `candidates` that a stat of /d during all of `history` may have.
+std::set<std::pair<int, int>> select_accepted(const HistoryBuilder& history,
+                                              std::set<std::pair<int, int>> candidates) {
+  std::erase_if(candidates, [&](const auto& candidate) {
+    const auto extended = history.with(9, 100, Stat{"/d"}, make_dirstat(candidate.first, candidate.second));
+    if (extended.passes(Check::direct_statistics)) return false;
+    EXPECT_TRUE(extended.violates(Check::direct_statistics));
+    return true;
+  });
+  return candidates;
+}
+
+TEST(StatisticsCheck, TheChangesOfOneFileCountInTheirOrder) {
+  using Values = std::set<std::pair<int, int>>;
+  const auto created =
+      HistoryBuilder{}.with(10, 20, Create{"/d/g"}, InodeReply{other_inode}).with(30, 40, Unlink{"/d/g"});
+  EXPECT_EQ(select_accepted(created, {{0, 0}, {1, 0}, {2, 0}, {3, 0}}), (Values{{1, 0}, {2, 0}}));
+  EXPECT_TRUE(created.with(21, 29, Stat{"/d"}, make_dirstat(1)).violates(Check::direct_statistics));
+
+  const auto resized = HistoryBuilder{}.with(10, 20, SetSize{"/d/f", 10}).with(30, 40, SetSize{"/d/f", 13});
+  EXPECT_EQ(select_accepted(resized, {{1, 0}, {1, 3}, {1, 5}, {1, 10}, {1, 13}}),
+            (Values{{1, 0}, {1, 10}, {1, 13}}));
+
+  const auto linked = HistoryBuilder{}.with(10, 20, Link{"/d/f", "/d/g"}).with(30, 40, Unlink{"/d/g"});
+  EXPECT_EQ(select_accepted(linked, {{0, 0}, {1, 0}, {2, 0}}), (Values{{1, 0}, {2, 0}}));
+}
+
+TEST(StatisticsCheck, AChangeCountsInAllStatisticsOrInNone) {
+  using Values = std::set<std::pair<int, int>>;
+  const Values candidates{{0, 0}, {0, 100}, {1, 0}, {1, 100}};
+  const auto sized = HistoryBuilder{}.with(1, 2, SetSize{"/d/f", 100});
+  EXPECT_EQ(select_accepted(sized.with(10, 20, Unlink{"/d/f"}), candidates), (Values{{0, 0}, {1, 100}}));
+
+  const auto promoted = sized.with(3, 4, Rename{"/d/f", "/oldest"})
+                            .with(5, 6, Link{"/oldest", "/link"})
+                            .with(10, 20, Unlink{"/oldest"});
+  EXPECT_EQ(select_accepted(promoted.with(30, 40, Rename{"/link", "/d/f"}), candidates),
+            (Values{{0, 0}, {1, 100}}));
+  // A concurrent rename may precede the unlink.
+  EXPECT_TRUE(select_accepted(promoted.with(15, 40, Rename{"/link", "/d/f"}), candidates).contains({1, 0}));
+}
+
+TEST(FieldGroupCheck, ALinkCountNeedsAnOrderEvenIfTheLinksAreUntracked) {
+  HistoryBuilder history;
+  constexpr std::uint32_t renamed_count = 12;
+  for (std::int64_t index = 0; index < renamed_count; ++index) {
+    history.add(2 * index, (2 * index) + 1, Link{"/d/f", "/link" + std::to_string(index)});
+    history.add(50, 200, Rename{"/link" + std::to_string(index), "/d/link" + std::to_string(index)});
+  }
+  history.add(110, 120, Link{"/d/f", "/d/g"});
+  history.add(130, 140, Unlink{"/d/f"});
+  const auto is_violated = [&](std::uint32_t count) {
+    return history.with(100, 150, Stat{file_inode}, make_link_stat(count)).check().get_verdict() ==
+           Verdict::violated;
+  };
+  EXPECT_TRUE(is_violated(renamed_count));
+  EXPECT_FALSE(is_violated(renamed_count + 1));
+  EXPECT_FALSE(is_violated(renamed_count + 2));
+  EXPECT_TRUE(is_violated(renamed_count + 3));
 }
 
 TEST(StatisticsCheck, OnlySetTimesLowersTheMtime) {

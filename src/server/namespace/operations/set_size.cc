@@ -148,11 +148,9 @@ class SizeStepPlanner {
   }
 
   void set_size(std::uint64_t new_size, std::int64_t mtime_ns) {
-    Planner& plan = planner_.get_planner();
+    const Planner& plan = planner_.get_planner();
     InodeRow::Size& size = inode_.row.size;
-    add_bytes(plan.get_workspace(), inode_.row.link.parent, inode_.id,
-              static_cast<std::int64_t>(new_size) - static_cast<std::int64_t>(size.size));
-    size.size = new_size;
+    planner_.change_size(inode_, new_size);
     size.mtime_ns = mtime_ns;
     size.ctime_ns = advance_ctime(
         size.ctime_ns, std::clamp(mtime_ns, plan.get_time_ns() - max_ctime_lag_ns, plan.get_time_ns()));
