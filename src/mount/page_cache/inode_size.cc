@@ -30,7 +30,7 @@ std::uint64_t LeasedFile::get_entry_size(const Caller& caller) {
   } catch (const FileError&) {
     kernel_.discard_pending_attributes(inode_);
   }
-  record_new_call(call);
+  // It may follow get_forced_size within one request, so it does not show the end of the thread's call.
   if (running_call_ && descriptor_) observe_inode_size(*descriptor_);
   if (running_call_ && running_call_->kind == RunningCall::Kind::direct_extension)
     kernel_.discard_pending_attributes(inode_);

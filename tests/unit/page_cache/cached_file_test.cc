@@ -444,6 +444,7 @@ TEST_F(CachedFileTest, RestorationWaitsUntilAForcedReplyIsApplied) {
   const HandleId handle = open_file("aa", O_RDONLY);
   host_.lock_inode();
   EXPECT_EQ(file_->get_forced_size(make_caller(300)), 2);
+  EXPECT_EQ(file_->get_entry_size(make_caller(300)), 2);  // The reply to LINK takes both.
   change_elsewhere("aabb", RecallCause::newer_version);
   auto result = start_request([&] { return file_->refresh_contents(make_caller(), handle); });
   host_.wait_for_event("probe");
