@@ -146,7 +146,7 @@ void execute(Execution& execution, const Chown& request) {
   if (*inode == any_file && request.uid) untracked_writes.uids.insert(*request.uid);
   if (*inode == any_file && request.gid) untracked_writes.gids.insert(*request.gid);
   update_ownership(execution, *inode, [&](const Ownership& old) -> std::optional<Ownership> {
-    const Ownership result{request.uid.value_or(old.uid), request.gid.value_or(old.gid), old.mode, old.acls};
+    Ownership result{request.uid.value_or(old.uid), request.gid.value_or(old.gid), old.mode, old.acls};
     if (is_root(credentials) || (!request.uid && !request.gid)) return result;
     const bool is_allowed = credentials.uid == old.uid && result.uid == old.uid &&
                             (result.gid == old.gid || is_group_member(credentials, result.gid));

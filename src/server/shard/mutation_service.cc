@@ -222,7 +222,9 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
         scheduler, mutation.target.inode, arrival_time, environment_.context.cluster_map.lease_duration);
   }
   running_weight_ -= weight;
-  if ((user_weights_[mutation.credentials.uid] -= weight) == 0) user_weights_.erase(mutation.credentials.uid);
+  const auto user_weight = user_weights_.find(mutation.credentials.uid);
+  user_weight->second -= weight;
+  if (user_weight->second == 0) user_weights_.erase(user_weight);
   running_.extract(id).mapped().notify_all();
   if (execution.result && !execution.is_journaled)
     co_await environment_.space.state.wait_until_readable(execution.required_index);
