@@ -13,3 +13,4 @@ membership and starts again with it, and the exit of a server that the change re
 Letting `wait` launch the new server was rejected: it cannot tell a local server from one that `--hosts` added and that the operator starts.
 
 **All servers stopped.** The failed start had stopped them again before it asked (`interrupted_replacement_after_cluster_stop`, from an independent test of this fix, by a model). It now waits up to 15 s until each server that it has launched answers or exits, and stops them afterwards. The first answer is not enough, because that server may lack the change.
+The script still fails: the new server starts, but the shards wait for the broken one until `cluster declare-lost`, after which the change completes.
