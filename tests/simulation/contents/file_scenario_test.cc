@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/file_lock_client.h"
 #include "simulation/contents/content_cluster.h"
 
 namespace fieldlock::simulation {
@@ -333,6 +334,37 @@ TEST(FileScenarioTest, OnlyTheHandlesThatWereOpenAtALossFail) {
   EXPECT_TRUE(scenario.call(successor, &OpenFile::close));
   EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::flush)), EIO);
   EXPECT_EQ(scenario.read_published(writer.inode), "kept!");
+}
+
+TEST(FileScenarioTest, AWriteThatWasBufferedUnderALostFileLockIsRefused) {
+  FileScenario scenario;
+  const OpenFile writer = scenario.create_with("old");
+  const FileLock lock{.inode = scenario.create("/lock").inode, .is_open = true};
+  const auto take_lock = [&](SimulatedMount& mount) {
+    return scenario.run_task(mount, [&]() -> Task<LockFence> {
+      client::FileLockClient& locks = mount.get_process().get_file_locks();
+      const Future<bool> is_locked{mount.get_scheduler()};
+      locks.set_lock(1, lock, true, {},
+                     [is_locked](const Result<void>& result) { is_locked.set(result.has_value()); });
+      EXPECT_TRUE(co_await is_locked);
+      co_return locks.get_lock_fence(lock).value();
+    });
+  };
+  const contents::WriteFences fences{take_lock(scenario.first)};
+  const auto write_under_lock = [&](const char* bytes) {
+    scenario.run_task(scenario.first, [&]() -> Task<> {
+      EXPECT_TRUE(co_await writer.file->acquire_lease(LeaseMode::exclusive));
+      EXPECT_TRUE(writer.file->write(writer.handle, 0, bytes, fences));
+    });
+  };
+  write_under_lock("new");
+  EXPECT_TRUE(scenario.call(writer, &OpenFile::flush));
+
+  write_under_lock("bad");
+  scenario.first.get_process().pause(60s);
+  take_lock(scenario.second);
+  EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::flush)), EIO);
+  EXPECT_EQ(scenario.read_published(writer.inode), "new");
 }
 
 TEST(FileScenarioTest, ARecallDuringALongOutageOfTheStoreLosesNothing) {
