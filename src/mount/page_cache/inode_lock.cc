@@ -23,7 +23,8 @@ std::shared_ptr<OwnDescriptor> LeasedFile::get_descriptor(Call& call) {
 bool LeasedFile::wait_for_inode_lock(Call& call, std::optional<Duration> timeout) {
   const std::uint64_t failure_count = probe_failure_count_;
   for (TimePoint progress_time = kernel_.get_time(); !is_inode_locked_; call.wait_for_change()) {
-    if (locked_request_count_ != 0) progress_time = kernel_.get_time();
+    // A seek under a lost lease waits for this recall.
+    if (locked_request_count_ != 0 && !is_version_gone_) progress_time = kernel_.get_time();
     if (probe_failure_count_ != failure_count || (timeout && kernel_.get_time() >= progress_time + *timeout))
       return false;
     start_lock_probe();

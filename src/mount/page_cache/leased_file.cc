@@ -273,7 +273,8 @@ void LeasedFile::revoke_pages(contents::RecallCause cause, Action on_revoked) {
   start_task([this, cause, on_revoked = std::move(on_revoked)](Call& call) mutable {
     // Only the end of the mount interrupts a recall.
     const absl::Cleanup end_recall{[&] {
-      if (lease_mode_ == LeaseMode::exclusive) release_time_ = kernel_.get_time();
+      if (lease_mode_ == LeaseMode::exclusive && cause != contents::RecallCause::lease_lost)
+        release_time_ = kernel_.get_time();
       lease_mode_ = LeaseMode::none;
       is_draining_ = false;
       --recall_count_;

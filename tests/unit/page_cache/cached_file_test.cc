@@ -256,6 +256,22 @@ TEST_F(CachedFileTest, RefusedLeaseFailsTheOpen) {
   EXPECT_EQ(result.get().error().error_number, EACCES);
 }
 
+TEST_F(CachedFileTest, RecallOfALostLeaseEndsBesideASeek) {
+  const HandleId handle = open_file("abc", O_WRONLY);
+  set_state(&HostState::are_objects_deleted, true);
+  host_.lock_inode();
+  auto offset =
+      start_request([&] { return file_->seek_offset(make_caller(), handle, 1, contents::SeekTarget::data); });
+  host_.wait_for_event("wait");
+  host_.start_recall(RecallCause::lease_lost);
+  host_.wait_for_event("probe");
+  set_state(&HostState::time, TimePoint{} + 1min);
+  host_.wait_for_event("revoked");
+  set_state(&HostState::are_objects_deleted, false);
+  EXPECT_EQ(offset.get().value(), 1);
+  host_.unlock_inode();
+}
+
 TEST_F(CachedFileTest, ChangeUnderALostLeaseFailsWithEio) {
   const HandleId handle = open_file("abc", O_RDWR);
   set_state(&HostState::lease_mode, LeaseMode::none);

@@ -238,6 +238,8 @@ class FakeHost final : public Kernel {
     }
     FileResult<std::uint64_t> seek(std::uint64_t offset, contents::SeekTarget /*target*/,
                                    const WaitOptions& /*wait*/) override {
+      if (host_.get_state().are_objects_deleted)
+        return std::unexpected(FileError{contents::lease_needed_error, "gone"});
       return offset;
     }
     FileResult<> wait_for_buffer_space(const WaitOptions& wait) override {
