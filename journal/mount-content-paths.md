@@ -39,6 +39,28 @@ A mutation carries the fences of all locks of the calling process. Finding that 
 mount without locks. A write also confirms those locks before it is buffered, because a refused publication discards the buffered bytes of all the file's writers. A child that opens files itself is not fenced by its
 parent's lock: each mutation would have to read the chain of parents.
 
+The first version fenced only the holder. Then `lost_lock_mixes_sqlite_commits` read rows of two commits in one transaction: another process on the mount had filled the page
+cache, which the former holder reads without a request. The data directory's path prevents that by recognizing SQLite's lock bytes.
+
+| Rule while an owner on the mount has lost a lock of the file | Result |
+|---|---|
+| None | The mixed read, without an error |
+| Nobody fills or writes its pages | An idle process with a lost `flock` gave a valid holder `SIGBUS` (`lost_lock_drops_other_mapped_stores`) |
+| The same for range locks only | Chosen. Neither happens. An idle SQLite connection in WAL mode blocks new ones on its mount until it closes, with `EIO` |
+
+## What the old tests found
+
+Before any change of theirs, 168 of 203 mount tests passed on a directory store. Nearly all others inspect the data directory, count its commits, expect a dead mount's unpublished writes, or
+expect an `ESTALE` where the write now succeeds. The tests and the reproductions found these bugs:
+
+- The library dropped a publication's lock fences. No test of a `write` showed it, because the mount confirms the lock first. A store into a mapping did.
+- A write did not clear setuid if root had opened the descriptor, because a publication has the opener's credentials. Trusting the last reported mode also missed a chmod elsewhere in 40 of 40 cases, so
+  each write by another user than root reads the mode from the library's cache.
+- A stat beside a truncation had the old size with the new mtime.
+
+A create that loses a race for its name gives `ESTALE`, because the kernel would apply the reply's size to an inode that it may know. The kernel repeats the call once. With four processes on two mounts that create and
+remove one name, 2 of 283 calls lost both races, and failed.
+
 ## libfuse
 
 `fuse_session_custom_io` after `fuse_session_mount` is unsupported, and libfuse's next release refuses it. The mount used it for two things.

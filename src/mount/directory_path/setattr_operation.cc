@@ -11,6 +11,7 @@ namespace fieldlock::mount {
 namespace {
 
 void reply_to_setattr(const Request& request, Attributes attributes, bool is_truncation) {
+  // NOLINTNEXTLINE(bugprone-unused-local-non-trivial-variable): its destructor follows the reply.
   const std::future<void> store = report_forced_size(request, attributes, is_truncation);
   request.reply_changed_attributes(attributes);
 }

@@ -268,7 +268,7 @@ TEST_P(MountAppends, AppendsOfManyBuffersStayWholeBesideStats) {
   // exceed.
   first_.reset();
   second_.reset();
-  cluster_.emplace(TestClusterOptions{.lease_ms = 10'000});
+  start_cluster({.lease_ms = 10'000});
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
   if (is_io_uring() && !has_write_accounting(*first_))

@@ -154,9 +154,7 @@ TEST_F(MountCreate, AFileTakesTwoCommitsAndTwoReadsAndItsRenameOneAndTwoMore) {
   first_.reset();
   second_.reset();
   const TestClusterOptions options{.server_count = 1, .lease_ms = max_lease_ms};
-  cluster_.emplace(options, [&](const ClusterSandbox& sandbox) {
-    configure_retention(sandbox, content_retention_, options);
-  });
+  start_cluster(options, content_retention_);
   first_.emplace(*cluster_, "first");
   prepare_directory();
   // The mount gets the grants of the path.

@@ -53,7 +53,7 @@ class MountInode : public Mount {
   /// With one server and the longest lease, a stalled host costs no lock and causes no election.
   void SetUp() override {
     if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
-    cluster_.emplace(TestClusterOptions{.server_count = 1, .lease_ms = max_lease_ms});
+    start_cluster({.server_count = 1, .lease_ms = max_lease_ms});
     std::filesystem::permissions(cluster_->get_temporary_directory(), std::filesystem::perms{0755});
     first_.emplace(*cluster_, "first");
     second_.emplace(*cluster_, "second");

@@ -207,7 +207,7 @@ INSTANTIATE_TEST_SUITE_P(SingleUser, MountRenames, testing::Bool());
 TEST_P(MountRenames, ARenameThatWaitsForAPausedClientDelaysNoOther) {
   first_.reset();
   second_.reset();
-  cluster_.emplace(TestClusterOptions{.lease_ms = 5000});
+  start_cluster({.lease_ms = 5000});
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
   for (const char* name : {"source1/job", "target1", "source2/job", "target2"})

@@ -41,9 +41,11 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name,
                      const std::filesystem::path& data_directory, int timeout_ms)
     : root_(std::filesystem::canonical(cluster.get_temporary_directory()) / name) {
   std::filesystem::create_directory(root_);
-  process_.emplace(std::vector<std::string>{
-      get_executable_path("fieldlock"), "mount", "--config", cluster.get_client_config_path(),
-      "--data-directory", data_directory, "--timeout-ms", std::to_string(timeout_ms), root_});
+  std::vector<std::string> arguments{
+      get_executable_path("fieldlock"), "mount", "--config", cluster.get_client_config_path(), "--timeout-ms",
+      std::to_string(timeout_ms),       root_};
+  if (!cluster.get_store_config()) arguments.insert(arguments.end(), {"--data-directory", data_directory});
+  process_.emplace(arguments);
   if (!wait_until([&] { return is_mounted() || process_->wait_for_error_output("\n", 5ms); }) ||
       !is_mounted())
     throw std::runtime_error{"the mount did not start: " + stop_process(SIGKILL).standard_error};
@@ -78,10 +80,19 @@ CommandResult TestMount::stop_process(int signal_number) {
 
 void Mount::SetUp() {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount: " << describe_errno();
-  cluster_.emplace(TestClusterOptions{},
-                   [&](const ClusterSandbox& sandbox) { configure_retention(sandbox, content_retention_); });
+  if (store_ == TestStore::s3) {
+    SKIP_WITHOUT_S3_SERVER();
+  }
+  start_cluster({}, content_retention_);
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
+}
+
+void Mount::start_cluster(TestClusterOptions options, std::optional<Duration> retention) {
+  options.store = store_;
+  cluster_.emplace(options, [&](const ClusterSandbox& sandbox) {
+    if (retention && store_ == TestStore::none) configure_retention(sandbox, *retention, options);
+  });
 }
 
 std::vector<std::filesystem::path> Mount::list_content_files() const {

@@ -38,15 +38,19 @@ class TestMount {
 
 inline constexpr Duration short_retention = 2s;
 
-/// A cluster with two mounts. It skips the test where this process cannot mount.
+/// A cluster with two mounts. It skips the test where this process cannot mount. The cluster has the content
+/// store that FIELDLOCK_TEST_STORE names.
 class Mount : public testing::Test {
  protected:
   void SetUp() override;
+  /// Replaces the cluster. `retention` applies to a data directory only.
+  void start_cluster(TestClusterOptions options, std::optional<Duration> retention = std::nullopt);
 
   /// Returns the count of content files in the data directory.
   [[nodiscard]] int count_content_files() const;
   [[nodiscard]] std::vector<std::filesystem::path> list_content_files() const;
 
+  TestStore store_ = read_test_store_variable();
   Duration content_retention_ = short_retention;
   std::optional<TestCluster> cluster_;
   std::optional<TestMount> first_;

@@ -250,7 +250,7 @@ TEST_F(MountWrites, AppendsStayWholeInEveryOpenMode) {
   // exceed.
   first_.reset();
   second_.reset();
-  cluster_.emplace(TestClusterOptions{.lease_ms = 10'000});
+  start_cluster({.lease_ms = 10'000});
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
   struct Case {

@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from deployment import Deployment
+from deployment import STORE_LOCATION, Deployment
 from model import list_violations
 from takeover import run_takeover
 from workload import NAMES, Worker
@@ -62,8 +62,11 @@ def run_workload(deployment, options):
                        if all(len({auditor.read_file(name) for auditor in auditors}) > 1 for _ in range(3))]
     violations = [f"the mounts disagree about {name} at the end" for name in different_names]
     takeovers = [run_takeover(deployment, auditors, index, generator) for index in range(options.takeovers)]
-    if takeovers and not any(is_kept for _, is_kept in takeovers):
+    # These show that the takeovers have met unpublished writes. A data directory keeps those, and a store cannot.
+    if takeovers and not STORE_LOCATION and not any(is_kept for _, is_kept in takeovers):
         violations.append("no write of a paused mount survived a takeover")
+    if takeovers and STORE_LOCATION and all(is_kept for _, is_kept in takeovers):
+        violations.append("no takeover met an unpublished write of a paused mount")
     operations += [operation for auditor in auditors for operation in auditor.operations]
     return operations, faults + [fault for fault, _ in takeovers], violations
 
