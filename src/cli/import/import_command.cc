@@ -27,10 +27,11 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
   }
   // Each directory that is being copied stays open.
   raise_descriptor_limit();
+  const bool has_store = StorePublisher::has_store(invocation);
   std::optional<mount::DataDirectory> directory;
   const auto open_session = [&] {
     const Cluster cluster = invocation.open_cluster();
-    if (arguments.data_directory)
+    if (arguments.data_directory && !has_store)
       directory = attach_data_directory(cluster, *arguments.data_directory, invocation);
     return get_value_or_throw(cluster.open_session());
   };
@@ -38,7 +39,7 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
   std::optional<ContentCopier> copier;
   if (directory) copier.emplace(walker, std::move(*directory));
   std::optional<StorePublisher> publisher;
-  if (!copier && StorePublisher::has_store(invocation)) publisher.emplace(walker, invocation);
+  if (has_store) publisher.emplace(walker, invocation);
   walker.run_task(import_tree(walker, {source, arguments.destination, copier ? &*copier : nullptr,
                                        publisher ? &*publisher : nullptr, arguments.is_resumed}));
   walker.print_summary();
