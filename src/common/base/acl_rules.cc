@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 
 #include "fieldlock/limits.h"
 
@@ -37,7 +36,7 @@ template <class Value>
 std::optional<Value> take_value(std::string_view& bytes) {
   if (bytes.size() < sizeof(Value)) return std::nullopt;
   Value value{};
-  std::memcpy(&value, bytes.data(), sizeof(Value));
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(Value));
   bytes.remove_prefix(sizeof(Value));
   return value;
 }

@@ -91,7 +91,12 @@ std::size_t ReadRunner::count_reply_bytes(const InodeValue& value) const {
 
 std::size_t ReadRunner::count_reply_bytes(const ListPage& page) {
   std::size_t byte_count = 0;
-  for (const DirectoryEntry& entry : page.entries) byte_count += encoded_entry_bytes + entry.name.size();
+  for (const DirectoryEntry& entry : page.entries) {
+    byte_count += encoded_entry_bytes + entry.name.size();
+    const std::optional<OwnershipGroup>& ownership = entry.attributes.ownership;
+    if (const OwnershipExtension* acls = ownership ? ownership->extension.get() : nullptr)
+      byte_count += (acls->group_class_entries.size() + acls->default_acl.size()) * sizeof(AclEntry);
+  }
   for (const ListPosition& position : page.next) byte_count += position.name.size();
   return byte_count;
 }
