@@ -1,7 +1,7 @@
 /* The markers by which clusters share a content store. The source has backup 0, which two commands release at once. Cluster 1 is
  * restored from it and writes backup 1, from which cluster 2 is restored. A retired cluster is forgotten or adopted.
  * With ADOPTION, the source writes a second backup during the cut of the first, and may be alive when cluster 1 adopts it.
- * Follows src/cli/maintenance/{backup_registry,adoption}.cc and src/server/collection/store_guard.cc. */
+ * Follows src/cli/maintenance/{backup_registry,adoption}.cc and src/server/shard/collection/store_guard.cc. */
 #include "common.pml"
 
 hidden byte inherited_objects_exist, marked_backup_is_whole, source_keeps_its_objects, later_backup_is_whole;

@@ -1,6 +1,6 @@
 /* The objects of two files on one shard. Two writers publish blocks of file 0, or with PACKS, both files share packs that the
  * leader relocates. The collector, the sweep and a backup run beside them, and the leader fails over once.
- * Follows src/server/collection/{collector,sweeper,relocator,pin_table}.cc and src/cli/maintenance/backup.cc. */
+ * Follows src/server/shard/collection/{collector,sweeper,relocator,pin_table}.cc and src/cli/maintenance/backup.cc. */
 #include "common.pml"
 
 hidden byte live_objects_exist, pinned_objects_exist, relocation_keeps_bytes;

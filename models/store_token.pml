@@ -1,6 +1,6 @@
 /* A cluster and a copy of it, which have the same epoch, rotate the store token. The copy is made at any step, of the files or,
  * with BLOCK_COPY, of the block devices. Each cluster's leader may fail over at any step.
- * Follows src/server/collection/store_guard.cc. */
+ * Follows src/server/shard/collection/store_guard.cc. */
 #include "common.pml"
 
 hidden byte one_cluster_deletes, file_copy_never_deletes;

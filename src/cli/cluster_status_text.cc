@@ -139,6 +139,7 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
   write_links("failed_links", status.failed_links);
   write_links("slow_links", status.slow_links);
   writer.write("critical_racks", status.critical_racks);
+  if (!status.store_warnings.empty()) writer.write("store_warnings", status.store_warnings);
   writer.write_key("servers");
   writer.begin_array();
   for (const ServerReport& server : status.servers) write_server(writer, server, includes_counters);
@@ -176,6 +177,7 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
                         first, second);
   }
   text += format_critical_racks(status.critical_racks);
+  for (const std::string& warning : status.store_warnings) text += escape_for_terminal(warning) + '\n';
   if (status.is_membership_changing)
     text +=
         "A change of membership is in progress. It needs each new server, and a majority of "

@@ -9,16 +9,20 @@
 #include <cstdlib>
 #include <thread>
 
+#include "cli/contents/bases.h"
 #include "common/config/client_config.h"
+#include "common/config/store_config.h"
 #include "common/net/random_seed.h"
 #include "mount/directory_path/content_caller.h"
 #include "mount/directory_path/directory_token.h"
+#include "mount/directory_path/frozen_identity.h"
 
 namespace fieldlock::cli {
 namespace {
 
 using mount::DataDirectory;
 using mount::DirectoryIdentity;
+using mount::find_frozen_identity;
 
 struct DirectoryArguments : JobArguments {
   std::string path;
@@ -141,8 +145,52 @@ void renew_fingerprint(const std::string& path, const DirectoryIdentity& identit
     get_value_or_throw(mount::replace_identity(path, identity));
 }
 
+ContentReport check_frozen_directory(const std::string& path, const JobArguments& arguments,
+                                     const Invocation& invocation) {
+  return run_job("bases", arguments, invocation,
+                 [&](MaintenanceSession& session) { return check_bases(session, path); });
+}
+
+int run_freeze(const DirectoryArguments& arguments, const Invocation& invocation) {
+  const Cluster cluster = open_cluster_as_admin(invocation);
+  const NamespaceDescription description =
+      get_value_or_throw(mount::ContentCaller{cluster, get_timeout(invocation)}.call(IdentityRead{}));
+  const NamespaceIdentity& own = description.identity;
+  if (!own.may_have_data_directory()) throw CommandError{"the cluster has never had a data directory"};
+  std::optional<DirectoryIdentity> identity = find_frozen_identity(arguments.path);
+  if (!identity) {
+    identity = attach_data_directory(cluster, arguments.path, invocation).get_identity();
+    get_value_or_throw(mount::freeze_identity(arguments.path, *identity));
+  } else if (identity->epoch != own.epoch || identity->data_directory != own.data_directory) {
+    throw CommandError{fmt::format("{:?} is the frozen data directory of another cluster", arguments.path)};
+  }
+  wait_for_mounts(description);
+  Client client = get_value_or_throw(cluster.open_session());
+  const std::uint64_t recovered_count =
+      run_job("freeze", arguments, invocation, [&](MaintenanceSession& session) {
+        return prepare_bases(session, client, arguments.path, {own.epoch, own.namespace_id});
+      });
+  const std::string store_table =
+      format_store_table(StoreConfig{{std::filesystem::canonical(arguments.path)}});
+  if (invocation.is_json) {
+    print_json([&](JsonWriter& writer) {
+      writer.write("recovered_file_count", recovered_count);
+      writer.write("store_table", store_table);
+    });
+  } else {
+    fmt::print(
+        "Frozen, with the last writes of dead mounts in {} files. Stop all servers, let them write to the "
+        "directory, "
+        "append this to each server.toml, and start them:\n{}",
+        recovered_count, store_table);
+  }
+  return EXIT_SUCCESS;
+}
+
 int run_bind(const DirectoryArguments& arguments, const Invocation& invocation) {
   const Cluster cluster = open_cluster_as_admin(invocation);
+  if (find_frozen_identity(arguments.path))
+    return print_report(check_frozen_directory(arguments.path, arguments, invocation), invocation);
   mount::ContentCaller caller{cluster, get_timeout(invocation)};
   NamespaceDescription description = get_value_or_throw(caller.call(IdentityRead{}));
   const DirectoryFingerprint recorded_fingerprint = std::exchange(description.fingerprint, {});
@@ -222,6 +270,8 @@ DataDirectory attach_data_directory(const Cluster& cluster, const std::string& p
 ContentReport check_data_directory(const std::string& path, QuarantinePolicy policy,
                                    const JobArguments& arguments, const Invocation& invocation) {
   const Cluster cluster = open_cluster_as_admin(invocation);
+  if (policy == QuarantinePolicy::none && find_frozen_identity(path))
+    return check_frozen_directory(path, arguments, invocation);
   const NamespaceDescription description =
       get_value_or_throw(mount::ContentCaller{cluster, get_timeout(invocation)}.call(IdentityRead{}));
   return check_contents(cluster, get_value_or_throw(DataDirectory::open(path, description)), policy,
@@ -256,6 +306,11 @@ void add_data_directory_commands(CommandLine& command_line) {
       {"quarantine", "Commands", "Move the files that no inode refers to into DIR/quarantine",
        "data-directory quarantine demo/contents"},
       run_quarantine, define_arguments);
+  command_line.add_command<DirectoryArguments>(
+      *parent,
+      {"freeze", "Commands", "Turn DIR into a content store, without a copy; this cannot be undone",
+       "data-directory freeze demo/contents"},
+      run_freeze, define_arguments);
 }
 
 }  // namespace fieldlock::cli

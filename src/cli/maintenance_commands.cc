@@ -10,7 +10,9 @@
 #include "cli/maintenance/backup.h"
 #include "cli/maintenance/restore.h"
 #include "cli/maintenance/scrub.h"
+#include "cli/maintenance/store_administration.h"
 #include "cli/maintenance_job.h"
+#include "cli/store_commands.h"
 #include "cli/terminal_text.h"
 #include "common/config/files.h"
 #include "common/net/random_seed.h"
@@ -27,6 +29,7 @@ struct MaintenanceArguments : JobArguments {
   std::string path;
   std::optional<std::string> data_directory;
   bool is_check_only = false;
+  bool includes_objects = false;
   bool may_renumber_inodes = false;
 };
 
@@ -68,6 +71,10 @@ int run_scrub(const MaintenanceArguments& arguments, const Invocation& invocatio
         return check_data_directory(path, QuarantinePolicy::none, arguments, invocation);
       });
   ScrubReport report = run_job("scrub", arguments, invocation, scrub_cluster);
+  if (arguments.includes_objects) {
+    run_job("objects", arguments, invocation,
+            [&](MaintenanceSession& session) { return verify_objects(session, report); });
+  }
   if (contents) {
     std::ranges::copy(contents->problems, std::back_inserter(report.problems));
     if (contents->problem_count > contents->problems.size()) report.has_more_problems = true;
@@ -75,11 +82,19 @@ int run_scrub(const MaintenanceArguments& arguments, const Invocation& invocatio
   if (invocation.is_json) {
     print_json([&](JsonWriter& writer) {
       if (contents) writer.write("checked_content_count", contents->checked_file_count);
+      if (arguments.includes_objects) {
+        writer.write("verified_object_count", report.verified_object_count);
+        writer.write("verified_byte_count", report.verified_byte_count);
+      }
       write_scrub_report(writer, report);
     });
   } else {
     print_scrub_report(report);
     if (contents) fmt::print("That includes the contents of {} files.\n", contents->checked_file_count);
+    if (arguments.includes_objects) {
+      fmt::print("That includes {} objects with {} bytes.\n", report.verified_object_count,
+                 report.verified_byte_count);
+    }
   }
   if (!report.problems.empty() || report.has_more_problems) return problem_exit_code;
   return report.skipped_replicas.empty() ? EXIT_SUCCESS : incomplete_exit_code;
@@ -98,6 +113,7 @@ void print_backup_summary(const BackupSummary& summary, const Invocation& invoca
     return;
   }
   print_json([&](JsonWriter& writer) {
+    writer.write("id", format_id(header.backup_id));
     writer.write("time_ns", header.time_ns);
     writer.write("entry_count", summary.entry_count);
     writer.write("backup_bytes", summary.byte_count);
@@ -135,7 +151,12 @@ int run_backup(const MaintenanceArguments& arguments, const Invocation& invocati
     throw CommandError{
         fmt::format("{}; the complete backup is {:?}", published.error(), partial_path.string())};
   const std::int64_t pause_us = report.longest_pause / 1us;
-  print_backup_summary(report.summary, invocation, fmt::format("Writes paused for {} us at most.", pause_us),
+  std::string details = fmt::format("Writes paused for {} us at most.", pause_us);
+  if (report.has_pinned_contents) {
+    details += fmt::format("\nThe content store keeps its contents until: fieldlock backups release {}",
+                           format_id(report.summary.header.backup_id));
+  }
+  print_backup_summary(report.summary, invocation, details,
                        [&](JsonWriter& writer) { writer.write("longest_pause_us", pause_us); });
   return EXIT_SUCCESS;
 }
@@ -159,9 +180,20 @@ int run_restore(const MaintenanceArguments& arguments, const Invocation& invocat
   });
   std::string details =
       fmt::format("Restored, with {} inode numbers.", report.has_same_inode_numbers ? "the same" : "changed");
-  if (report.may_have_data_directory)
-    details += "\nTo mount it in place of the backup's cluster, run: fieldlock data-directory bind DIR";
+  if (report.may_have_data_directory) {
+    details += report.source_epoch
+                   ? "\nTo list the files that were changed or deleted after the backup, run: "
+                   : "\nTo mount it in place of the backup's cluster, run: ";
+    details += "fieldlock data-directory bind DIR";
+  }
+  if (report.source_epoch) {
+    details +=
+        "\nIt shares the source's objects, and deletes none of them. If the source will never run "
+        "again, run: fieldlock store adopt " +
+        format_id(*report.source_epoch);
+  }
   print_backup_summary(backup->get_summary(), invocation, details, [&](JsonWriter& writer) {
+    if (report.source_epoch) writer.write("source_epoch", format_id(*report.source_epoch));
     writer.write("has_same_inode_numbers", report.has_same_inode_numbers);
     writer.write("has_same_name_hash_seed", report.has_same_name_hash_seed);
   });
@@ -181,6 +213,8 @@ void add_maintenance_commands(CommandLine& command_line) {
   add_command({"scrub", section, "Recount totals and link counts, and compare the replicas", "scrub"},
               run_scrub, [](const Command& command, MaintenanceArguments& arguments) {
                 add_pause_option(command, arguments);
+                command.add_flag("--objects", arguments.includes_objects,
+                                 "Also read every object of the content store, and verify its checksums");
                 add_data_directory_option(command, arguments.data_directory,
                                           "Also check the file contents in this data directory");
               });
@@ -197,6 +231,7 @@ void add_maintenance_commands(CommandLine& command_line) {
                 command.add_flag("--renumber-inodes", arguments.may_renumber_inodes,
                                  "Allow a cluster with fewer shards; a mount then loses file contents");
               });
+  add_store_commands(command_line);
   add_data_directory_commands(command_line);
 }
 

@@ -14,25 +14,10 @@
 namespace fieldlock::cli {
 namespace {
 
-constexpr std::size_t max_problem_count = 1000;
 /// On a network file system, each examined file costs a round trip.
 constexpr std::size_t thread_count = 16;
 /// The cut is not renewed while the files of a page are examined.
 constexpr std::uint32_t page_row_count = 4096;
-
-/// Runs `work` on several threads, and returns one of their errors.
-OrError<> run_on_threads(const std::function<OrError<>()>& work) {
-  std::vector<std::future<OrError<>>> futures(thread_count);
-  for (auto& future : futures) future = std::async(std::launch::async, std::cref(work));
-  try {
-    for (auto& future : futures) {
-      if (OrError<> result = future.get(); !result) return result;
-    }
-  } catch (const std::system_error& error) {
-    return make_failure("cannot examine the data directory: {}", error.what());
-  }
-  return {};
-}
 
 struct RequiredContent {
   ContentId content;
@@ -102,25 +87,6 @@ OrError<> check_length(ContentCheck& check, Client& client, const RequiredConten
        .message = length ? fmt::format("{} has {} of {} bytes", path, *length, written_size)
                          : fmt::format("the data directory lacks {}, with {} bytes", path, written_size)});
   return {};
-}
-
-/// An inode does not record its names, so this reads all entries.
-Task<OrError<>> find_paths(Cut& cut, std::vector<ScrubProblem>& problems) {
-  std::map<InodeId, Target> names;
-  for (const ScrubProblem& problem : problems) names.try_emplace(problem.inode.value_or(InodeId{}));
-  std::vector<InodeId> directories;
-  OrError<> result = co_await cut.read_rows(RowKind::entry, [&](ShardId /*shard*/, const KeyValue& row) {
-    const auto name = names.find(decode<EntryRow>(row.value).value_or(EntryRow{}).inode);
-    if (name == names.end() || !name->second.name.empty()) return;
-    name->second = {directories.emplace_back(parse_inode_key(row.key)), parse_entry_key(row.key).name};
-  });
-  Ancestry ancestry{cut};
-  if (result) result = co_await ancestry.load_ancestors(std::move(directories));
-  for (ScrubProblem& problem : problems) {
-    const Target& name = names[problem.inode.value_or(InodeId{})];
-    problem.path = ancestry.find_path(name.inode, name.name);
-  }
-  co_return result;
 }
 
 void check_usage(ContentCheck& check, const ContentUsage& usage) {
@@ -228,11 +194,43 @@ OrError<> check_bucket(ContentCheck& check, Client& client, mount::ContentCaller
 
 }  // namespace
 
+OrError<> run_on_threads(const std::function<OrError<>()>& work) {
+  std::vector<std::future<OrError<>>> futures(thread_count);
+  for (auto& future : futures) future = std::async(std::launch::async, std::cref(work));
+  try {
+    for (auto& future : futures) {
+      if (OrError<> result = future.get(); !result) return result;
+    }
+  } catch (const std::system_error& error) {
+    return make_failure("cannot examine the data directory: {}", error.what());
+  }
+  return {};
+}
+
 void ContentCheck::add_problem(ScrubProblem problem) {
   const std::scoped_lock lock{report_mutex};
   // No later command repeats the comparison with the backup.
   if (++report.problem_count <= max_problem_count || policy >= QuarantinePolicy::newer_than_backup)
     report.problems.push_back(std::move(problem));
+}
+
+/// An inode does not record its names, so this reads all entries.
+Task<OrError<>> find_paths(Cut& cut, std::vector<ScrubProblem>& problems) {
+  std::map<InodeId, Target> names;
+  for (const ScrubProblem& problem : problems) names.try_emplace(problem.inode.value_or(InodeId{}));
+  std::vector<InodeId> directories;
+  OrError<> result = co_await cut.read_rows(RowKind::entry, [&](ShardId /*shard*/, const KeyValue& row) {
+    const auto name = names.find(decode<EntryRow>(row.value).value_or(EntryRow{}).inode);
+    if (name == names.end() || !name->second.name.empty()) return;
+    name->second = {directories.emplace_back(parse_inode_key(row.key)), parse_entry_key(row.key).name};
+  });
+  Ancestry ancestry{cut};
+  if (result) result = co_await ancestry.load_ancestors(std::move(directories));
+  for (ScrubProblem& problem : problems) {
+    const Target& name = names[problem.inode.value_or(InodeId{})];
+    problem.path = ancestry.find_path(name.inode, name.name);
+  }
+  co_return result;
 }
 
 Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check) {

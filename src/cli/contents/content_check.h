@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/contents/quarantine.h"
+#include "cli/maintenance/cut.h"
 #include "cli/maintenance/scrub.h"
 #include "mount/directory_path/content_store.h"
 
@@ -48,6 +49,11 @@ struct ContentCheck {
   /// Thread-safe.
   void add_problem(ScrubProblem problem);
 };
+
+/// Runs `work` on several threads, and returns one of their errors.
+[[nodiscard]] OrError<> run_on_threads(const std::function<OrError<>()>& work);
+/// Sets the path of each of `problems`.
+Task<OrError<>> find_paths(Cut& cut, std::vector<ScrubProblem>& problems);
 
 /// Finds the inodes whose contents are absent or too short.
 Task<OrError<>> check_inodes(MaintenanceSession& session, ContentCheck& check);

@@ -1,5 +1,6 @@
 #include "cli/maintenance/backup.h"
 
+#include "cli/maintenance/backup_registry.h"
 #include "cli/maintenance/backup_verifier.h"
 #include "cli/maintenance/cut.h"
 #include "server/storage/store_keys.h"
@@ -40,23 +41,46 @@ Task<OrError<>> write_blocks(Cut& cut, BackupWriter& writer) {
   co_return copied ? verifier.check_completeness() : copied;
 }
 
+/// `registry` is null without a content store.
+Task<OrError<BackupSummary>> write_cut(Cut& cut, BackupRegistry* registry, std::ostream& output) {
+  // Each write that follows the cut must be later than this time.
+  const std::int64_t start_time_ns = cut.get_session().get_scheduler().get_wall_time_ns();
+  const BackupId id{std::to_underlying(cut.get_id())};
+  BackupWriter writer{output};
+  OrError<> result;
+  if (registry != nullptr) result = co_await registry->begin_backup(id, start_time_ns);
+  if (result) {
+    result = co_await cut.run_with_cut([&]() -> Task<OrError<>> {
+      OrError<> copied = co_await cut.resolve_transactions();
+      if (copied) copied = co_await write_header(cut, writer, start_time_ns);
+      if (copied) copied = co_await write_blocks(cut, writer);
+      co_return copied;
+    });
+  }
+  // Until here the pin is incomplete, so that the status lists a backup that is interrupted.
+  if (result && registry != nullptr) result = co_await registry->end_backup(id);
+  if (!result) co_return std::unexpected(result.error());
+  co_return writer.write_trailer();
+}
+
 }  // namespace
 
 Task<OrError<BackupReport>> back_up_cluster(MaintenanceSession& session, std::ostream& output) {
-  // Each write that follows the cut must be later than this time.
-  const std::int64_t start_time_ns = session.get_scheduler().get_wall_time_ns();
+  const OrError<bool> has_store = co_await session.query_store_presence();
+  if (!has_store) co_return std::unexpected(has_store.error());
+  BackupRegistry registry{session};
+  if (*has_store) {
+    if (const OrError<> owned = co_await registry.require_ownership(); !owned)
+      co_return std::unexpected(owned.error());
+  }
   Cut cut{session};
-  BackupWriter writer{output};
-  const OrError<> copied = co_await cut.run_with_cut([&]() -> Task<OrError<>> {
-    OrError<> result = co_await cut.resolve_transactions();
-    if (result) result = co_await write_header(cut, writer, start_time_ns);
-    if (result) result = co_await write_blocks(cut, writer);
-    co_return result;
-  });
-  if (!copied) co_return std::unexpected(copied.error());
-  const OrError<BackupSummary> summary = writer.write_trailer();
-  if (!summary) co_return std::unexpected(summary.error());
-  co_return BackupReport{*summary, cut.get_longest_pause()};
+  const OrError<BackupSummary> summary = co_await write_cut(cut, *has_store ? &registry : nullptr, output);
+  if (summary) co_return BackupReport{*summary, cut.get_longest_pause(), *has_store};
+  const BackupId id{std::to_underlying(cut.get_id())};
+  if (*has_store && !co_await registry.release_backup(id, registry.get_status().epoch))
+    co_return make_failure("{}; to free its pins, run: fieldlock backups release {}", summary.error(),
+                           format_id(id));
+  co_return std::unexpected(summary.error());
 }
 
 }  // namespace fieldlock

@@ -71,7 +71,17 @@ Task<Result<std::vector<ServerId>>> MaintenanceSession::find_servers() {
   const std::vector<ServerId> members = cluster_map_.get_members();
   std::erase_if(answering_servers,
                 [&](ServerId server) { return !std::ranges::binary_search(members, server); });
+  if (!answering_servers.empty() &&
+      std::ranges::count(answering_servers, members[member_index_ % members.size()]) == 0) {
+    member_index_ = std::ranges::find(members, answering_servers.front()) - members.begin();
+  }
   co_return answering_servers;
+}
+
+Task<OrError<bool>> MaintenanceSession::query_store_presence() {
+  if (const auto servers = co_await find_servers(); !servers)
+    co_return std::unexpected(servers.error().message);
+  co_return co_await call_any_server(StorePresenceRequest{});
 }
 
 }  // namespace fieldlock

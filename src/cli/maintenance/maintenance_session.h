@@ -66,11 +66,47 @@ class MaintenanceSession {
     co_return results;
   }
 
+  /// Tries the members in turn until one answers, or the timeout ends. Follows find_servers.
+  template <class Request>
+  Task<OrError<typename Request::Result>> call_any_server(Request request) {
+    const TimePoint deadline = get_scheduler().get_time() + options_.timeout;
+    while (true) {
+      const std::vector<ServerId> members = cluster_map_.get_members();
+      const std::size_t index = member_index_;
+      auto result = co_await call<typename Request::Result>(members[index % members.size()], request,
+                                                            get_attempt_timeout());
+      if (result) co_return std::move(*result);
+      const Status status = result.error().status;
+      if ((status != Status::retry && status != Status::unknown) || get_scheduler().get_time() >= deadline)
+        co_return std::unexpected(std::move(result.error().message));
+      member_index_ = index + 1;
+      co_await sleep_for(get_scheduler(), retry_delay);
+    }
+  }
+
+  /// Sends a request of a CollectionCall to the authority of `shard`.
+  template <class Request>
+  Task<OrError<typename Request::Reply>> call_shard(ShardId shard, Request request) {
+    OrError<CollectionResult> result = co_await call_any_server(
+        CollectionRequest{shard, {std::move(request)}, get_attempt_timeout() * 9 / 10});
+    if (!result) co_return std::unexpected(std::move(result.error()));
+    if (!result->error.empty()) co_return std::unexpected(std::move(result->error));
+    auto* reply = std::get_if<typename Request::Reply>(&result->reply);
+    if (reply == nullptr)
+      co_return make_failure("shard {} sent an unexpected reply", std::to_underlying(shard));
+    co_return std::move(*reply);
+  }
+
+  /// Finds the servers, and returns whether the cluster has a content store.
+  Task<OrError<bool>> query_store_presence();
+
   /// Runs `make_task` for the indexes below `task_count`, `concurrency` at a time. The first error cancels
   /// the other tasks.
   Task<OrError<>> run_tasks(std::size_t task_count, std::size_t concurrency, IndexedTask make_task);
 
  private:
+  /// A silent server leaves time to try others.
+  [[nodiscard]] Duration get_attempt_timeout() const { return options_.timeout / 3; }
   static std::unexpected<Error> make_server_error(ServerId server, Status status, std::string_view message);
   Task<Result<std::string>> exchange(ServerId server, std::string request, Duration timeout);
 
@@ -79,6 +115,7 @@ class MaintenanceSession {
   MaintenanceOptions options_;
   ClusterMap cluster_map_;
   std::uint64_t entry_count_ = 0;
+  std::size_t member_index_ = 0;  ///< Of the member that call_any_server tries first.
 };
 
 }  // namespace fieldlock

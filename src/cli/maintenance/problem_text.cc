@@ -30,6 +30,10 @@ std::optional<std::string_view> find_row_name(std::uint64_t kind) {
       return "the layout";
     case RowKind::unreported:
       return "the report index row";
+    case RowKind::chunk:
+      return "a chunk";
+    case RowKind::object:
+      return "an object row";
     default:
       return std::nullopt;
   }
@@ -79,6 +83,11 @@ class ImbalanceText {
       case EquationKind::report_index:
         return describe_presence("wrong_report_index", fmt::format("an unreported part on shard {}", detail_),
                                  "the report index");
+      case EquationKind::live_bytes:
+        return make_problem("wrong_live_bytes", "extents name {} bytes of {}, but its row counts {}",
+                            counted_, describe_object(), stored_);
+      case EquationKind::object_work:
+        return describe_presence("wrong_work_index", describe_object(), "the index of pending work");
       case EquationKind::malformed_row:
         return make_problem("malformed_row", "on shard {}, {} is undecodable or misplaced", detail_,
                             *find_row_name(balance_.key.second_detail));
@@ -91,8 +100,12 @@ class ImbalanceText {
   ScrubProblem make_problem(std::string_view kind, fmt::format_string<Arguments...> format,
                             Arguments&&... arguments) const {
     return {.kind = std::string{kind},
-            .inode = balance_.key.inode,
+            .inode = balance_.key.inode != InodeId{} ? std::optional{balance_.key.inode} : std::nullopt,
             .message = fmt::format(format, std::forward<Arguments>(arguments)...)};
+  }
+
+  [[nodiscard]] std::string describe_object() const {
+    return fmt::format("a {} on shard {}", balance_.key.inode == InodeId{} ? "pack" : "block", detail_);
   }
 
   [[nodiscard]] ScrubProblem describe_link_count() const {

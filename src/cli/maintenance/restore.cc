@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <deque>
 
+#include "cli/maintenance/backup_registry.h"
 #include "cli/maintenance/first_counter.h"
 #include "cli/maintenance/restore_target.h"
+#include "server/namespace/collection_rows.h"
 
 namespace fieldlock {
 namespace {
@@ -42,15 +44,26 @@ class PartCursor {
 
 class Restorer {
  public:
-  Restorer(MaintenanceSession& session, BackupReader& backup, const NamespaceIdentity& identity)
+  /// `lineage` is that of the restored cluster.
+  Restorer(MaintenanceSession& session, BackupReader& backup, const NamespaceIdentity& identity,
+           Lineage lineage, bool has_store)
       : session_(session),
         backup_(backup),
         identity_(identity),
+        lineage_(std::move(lineage)),
+        has_store_(has_store),
         target_(session, backup.get_summary().header.backup_id),
-        translator_(session.get_cluster_map()) {}
+        translator_(session.get_cluster_map(), BackupId{backup.get_summary().header.backup_id}) {}
 
   Task<OrError<>> run_restore() {
-    OrError<> result = co_await target_.begin_restore();
+    BackupRegistry registry{session_};
+    RestoreTarget::Admission admit;
+    if (has_store_) {
+      admit = [&](NamespaceEpoch epoch) {
+        return registry.register_restore(identity_.epoch = epoch, lineage_);
+      };
+    }
+    OrError<> result = co_await target_.begin_restore(std::move(admit));
     if (!result) co_return result;
     if (!target_.is_loaded()) result = co_await load_tree();
     if (result) result = co_await target_.finish_restore();
@@ -63,7 +76,8 @@ class Restorer {
     OrError<> result = co_await load_blocks(backup_.find_blocks({RowKind::layout}));
     if (result) {
       result = co_await load_blocks(
-          backup_.find_blocks({RowKind::entry, RowKind::inode, RowKind::link, RowKind::xattrs}));
+          backup_.find_blocks({RowKind::entry, RowKind::inode, RowKind::link, RowKind::xattrs, RowKind::chunk,
+                               RowKind::object, RowKind::pending_work, RowKind::collection}));
     }
     if (result) {
       for (const BlockLocation& block : backup_.find_blocks({RowKind::part}))
@@ -77,6 +91,8 @@ class Restorer {
     ShardRows rows = make_allocators();
     rows.add_row(get_home_shard(root_inode), make_identity_key(), identity_);
     rows.add_row(get_home_shard(root_inode), make_backup_time_key(), backup_.get_summary().header.time_ns);
+    if (!lineage_.empty())
+      rows.add_row(get_home_shard(root_inode), make_key(CollectionRowKind::lineage), lineage_);
     if (result) result = co_await target_.load_rows(std::move(rows));
     co_return result;
   }
@@ -138,6 +154,8 @@ class Restorer {
   MaintenanceSession& session_;
   BackupReader& backup_;
   NamespaceIdentity identity_;
+  Lineage lineage_;
+  bool has_store_;
   RestoreTarget target_;
   RowTranslator translator_;
   std::map<ShardId, PartCursor> part_cursors_;
@@ -159,12 +177,50 @@ OrError<NamespaceIdentity> make_restored_identity(MaintenanceSession& session, B
   return *identity;
 }
 
+/// Returns the epochs whose objects a restored cluster inherits. It is empty if the backup has no pin.
+OrError<Lineage> make_restored_lineage(BackupReader& backup) {
+  const BackupId id{backup.get_summary().header.backup_id};
+  std::optional lineage = Lineage{};
+  std::optional<Pin> pin;
+  for (const BlockLocation& block : backup.find_blocks({RowKind::collection})) {
+    const OrError<std::vector<KeyValue>> rows = backup.read_rows(block);
+    if (!rows) return std::unexpected(rows.error());
+    for (const auto& [key, value] : *rows) {
+      if (key == make_key(CollectionRowKind::lineage)) lineage = decode<Lineage>(value);
+      if (key == make_pin_key(id)) pin = decode<Pin>(value);
+    }
+  }
+  if (!lineage) return make_failure("the lineage of the backup's cluster is malformed");
+  if (!pin) return Lineage{};
+  // The source's own pin keeps the objects that it has adopted.
+  for (InheritedEpoch& inherited : *lineage) {
+    if (std::exchange(inherited.is_adopted, false)) inherited.backup = {};
+  }
+  lineage->push_back({pin->backup.epoch, id});
+  return *lineage;
+}
+
+/// For a backup whose contents are in a data directory, which must be the cluster's frozen store.
+Task<OrError<Lineage>> find_base_lineage(MaintenanceSession& session, const BackupReader& backup,
+                                         NamespaceIdentity identity) {
+  RemoteStore store{session};
+  const StoreResult<std::optional<BaseOwner>> owner = co_await find_base_owner(store);
+  if (!owner) co_return std::unexpected(owner.error().message);
+  // A backup of version 0.1 does not name its namespace.
+  if (*owner &&
+      ((*owner)->namespace_id == identity.namespace_id || backup.find_blocks({RowKind::identity}).empty()))
+    co_return Lineage{{(*owner)->epoch, migration_backup}};
+  co_return make_failure(
+      "the backup's contents are in a data directory, and the cluster's store is not that directory, frozen; "
+      "create the cluster without --store");
+}
+
 }  // namespace
 
 Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, BackupReader& backup,
                                              bool may_renumber_inodes) {
-  if (const auto servers = co_await session.find_servers(); !servers)
-    co_return std::unexpected(servers.error().message);
+  const OrError<bool> has_store = co_await session.query_store_presence();
+  if (!has_store) co_return std::unexpected(has_store.error());
   const BackupHeader& header = backup.get_summary().header;
   const ClusterMap& cluster_map = session.get_cluster_map();
   if (header.allocator_end >> inode_counter_bit_count != 0) {
@@ -173,9 +229,23 @@ Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, Backup
   }
   const OrError<NamespaceIdentity> identity = make_restored_identity(session, backup);
   if (!identity) co_return std::unexpected(identity.error());
+  OrError<Lineage> lineage = make_restored_lineage(backup);
+  const bool precedes_migration = lineage && lineage->empty() && identity->may_have_data_directory();
+  if (precedes_migration && *has_store) lineage = co_await find_base_lineage(session, backup, *identity);
+  if (!lineage) co_return std::unexpected(lineage.error());
+  if (!lineage->empty() && !*has_store)
+    co_return make_failure(
+        "the backup's contents are in a content store; create the cluster with that --store");
+  if (!lineage->empty() && cluster_map.shard_count < header.shard_count) {
+    co_return make_failure(
+        "the backup has {0} shards and the cluster {1}, but the names of objects contain their shards; "
+        "create "
+        "the cluster with --shards {0}",
+        header.shard_count, cluster_map.shard_count);
+  }
   const RestoreReport report{cluster_map.shard_count >= header.shard_count,
-                             cluster_map.name_hash_seed == header.name_hash_seed,
-                             identity->is_upgraded || identity->data_directory != DataDirectoryId{}};
+                             cluster_map.name_hash_seed == header.name_hash_seed, precedes_migration,
+                             lineage->empty() ? std::nullopt : std::optional{lineage->back().epoch}};
   if (!report.has_same_inode_numbers && !may_renumber_inodes) {
     co_return make_failure(
         "the backup has {0} shards and the cluster {1}, so inode numbers would change; create the cluster "
@@ -183,7 +253,7 @@ Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, Backup
         "--shards {0}, or pass --renumber-inodes",
         header.shard_count, cluster_map.shard_count);
   }
-  Restorer restorer{session, backup, *identity};
+  Restorer restorer{session, backup, *identity, *lineage, *has_store};
   const OrError<> result = co_await restorer.run_restore();
   if (!result) co_return std::unexpected(result.error());
   co_return report;

@@ -10,6 +10,7 @@ struct RestoreReport {
   /// Otherwise most names of a directory with several fragments are on another shard than their inodes.
   bool has_same_name_hash_seed = false;
   bool may_have_data_directory = false;
+  std::optional<NamespaceEpoch> source_epoch;  ///< Present if the cluster shares the objects of that epoch.
 };
 
 /// Loads `backup` into an empty cluster, or continues an interrupted restore of the same backup. A cluster

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/namespace/collection_rows.h"
 #include "server/storage/change_batch.h"
 
 namespace fieldlock {
@@ -32,6 +33,24 @@ Task<OrError<>> check_empty(Cut& cut, ShardId shard) {
     co_return make_failure("the cluster has been mounted; restore into a new cluster");
   }
   co_return {};
+}
+
+/// Calls `admit` if none of `shards` has issued an inode number or had a pin. No client then knows a number
+/// that the backup also has, and no object has a name that the restored cluster will use.
+Task<OrError<>> check_unused(Cut& cut, const std::vector<ShardId>& shards,
+                             const RestoreTarget::Admission& admit) {
+  for (const ShardId shard : shards) {
+    const auto values = co_await cut.query_shard(
+        shard, LookupQuery{{make_key(RowKind::allocator), make_key(CollectionRowKind::pin_clock)}});
+    if (!values) co_return std::unexpected(values.error());
+    if (std::ranges::any_of(*values, [](const auto& value) { return value.has_value(); }))
+      co_return make_failure("the cluster has had files or backups; restore into a new cluster");
+  }
+  const auto values = co_await cut.query_shard(root_shard, LookupQuery{{make_identity_key()}});
+  if (!values) co_return std::unexpected(values.error());
+  const auto identity = decode<NamespaceIdentity>(values->at(0).value_or(""));
+  if (!identity) co_return make_failure("the cluster has no identity yet; repeat the command");
+  co_return co_await admit(identity->epoch);
 }
 
 /// Requests that are sent together.
@@ -65,13 +84,13 @@ std::vector<RequestGroup> make_request_groups(ShardRows rows) {
 
 }  // namespace
 
-Task<OrError<>> RestoreTarget::begin_restore() {
+Task<OrError<>> RestoreTarget::begin_restore(Admission admit) {
   Scheduler& scheduler = session_.get_scheduler();
   const TimePoint deadline = scheduler.get_time() + session_.get_options().timeout;
   while (true) {
     Cut cut{session_};
     std::string obstacle;
-    const OrError<> result = co_await cut.run_with_cut([&] { return attempt_begin(cut, obstacle); });
+    const OrError<> result = co_await cut.run_with_cut([&] { return attempt_begin(cut, admit, obstacle); });
     if (!result || obstacle.empty()) co_return result;
     if (scheduler.get_time() >= deadline) co_return make_failure("cannot begin the restore: {}", obstacle);
     co_await sleep_for(scheduler, MaintenanceSession::retry_delay);
@@ -98,7 +117,7 @@ Task<OrError<std::vector<ShardId>>> RestoreTarget::read_markers(Cut& cut) {
   co_return unmarked_shards;
 }
 
-Task<OrError<>> RestoreTarget::attempt_begin(Cut& cut, std::string& obstacle) {
+Task<OrError<>> RestoreTarget::attempt_begin(Cut& cut, const Admission& admit, std::string& obstacle) {
   const OrError<std::vector<ShardId>> shards = co_await read_markers(cut);
   if (!shards) co_return std::unexpected(shards.error());
   if (is_loaded_) co_return {};
@@ -110,6 +129,7 @@ Task<OrError<>> RestoreTarget::attempt_begin(Cut& cut, std::string& obstacle) {
       if (std::ranges::count(*shards, shard) != 0) obstacle = "a transaction is in progress";
     });
   }
+  if (result && admit) result = co_await check_unused(cut, *shards, admit);
   for (const ShardId shard : *shards) {
     const std::vector<ServerId> replicas = cut.get_replicas(shard);
     if (replicas.empty()) obstacle = "a server has failed";

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/namespace/collection_rows.h"
+#include "server/namespace/extent_rows.h"
 #include "server/totals/directory_sums.h"
 
 namespace fieldlock {
@@ -24,6 +26,11 @@ InodeId RowTranslator::map_inode(InodeId inode) const {
 
 bool RowTranslator::translate_row(ShardId shard, const KeyValue& row, ShardRows& output) {
   const auto kind = static_cast<RowKind>(row.key.front());
+  if (kind == RowKind::collection) return translate_collection_row(shard, row, output);
+  if (kind == RowKind::chunk || kind == RowKind::object || kind == RowKind::pending_work) {
+    output.rows[shard].push_back(row);
+    return true;
+  }
   const InodeId inode = map_inode(parse_inode_key(row.key));
   const ShardId home = get_home_shard(inode);
   switch (kind) {
@@ -38,6 +45,8 @@ bool RowTranslator::translate_row(ShardId shard, const KeyValue& row, ShardRows&
         ContentState& content = inode_row.content;
         if (std::exchange(content.writer, {}) != WriterId{}) content.is_abandoned = true;
         content.is_tail_valid = false;
+        if (MapState map = get_map_state(inode_row); std::exchange(map.holder, {}) != ClientId{})
+          set_map_state(inode_row, map);
         output.add_row(home, make_key(kind, inode), inode_row);
       });
     case RowKind::link:
@@ -53,6 +62,24 @@ bool RowTranslator::translate_row(ShardId shard, const KeyValue& row, ShardRows&
                                  [&](Layout layout) { translate_layout(inode, std::move(layout), output); });
     default:
       return false;
+  }
+}
+
+bool RowTranslator::translate_collection_row(ShardId shard, const KeyValue& row, ShardRows& output) {
+  static_assert(CollectionRowKind::pin_clock < CollectionRowKind::pin);
+  switch (parse_collection_row_kind(row.key)) {
+    case CollectionRowKind::pin_clock:
+      return consume_row<std::uint64_t>(row.value, [&](std::uint64_t clock) {
+        output.add_row(shard, row.key, pin_clocks_[shard] = clock + 1);
+      });
+    case CollectionRowKind::pin:
+      return consume_row<Pin>(row.value, [&](Pin pin) {
+        if (pin.backup.id == backup_) pin.end = pin_clocks_[shard];
+        // Any other backup that had not ended may need objects of which this cut has no row.
+        if (pin.end) output.add_row(shard, row.key, pin);
+      });
+    default:
+      return true;
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "common/base/codec.h"
 #include "common/protocol/cluster_map.h"
+#include "common/protocol/collection_calls.h"
 #include "server/namespace/rows.h"
 #include "server/storage/store.h"
 
@@ -24,11 +25,12 @@ struct ShardRows {
 };
 
 /// Adapts a backup's rows to a cluster with another name hash seed and shard count. Shard N becomes shard N
-/// modulo the shard count. It takes all layouts first, then the entries, and then the directories.
+/// modulo the shard count. It takes all layouts first, then the entries, and then the directories. A
+/// backup with extents needs at least its own shard count, because the names of objects contain their shards.
 class RowTranslator {
  public:
-  explicit RowTranslator(const ClusterMap& cluster_map)
-      : shard_count_(cluster_map.shard_count), name_hash_seed_(cluster_map.name_hash_seed) {}
+  RowTranslator(const ClusterMap& cluster_map, BackupId backup)
+      : shard_count_(cluster_map.shard_count), name_hash_seed_(cluster_map.name_hash_seed), backup_(backup) {}
 
   /// Takes any row but a part or a directory row. Returns false if it is malformed.
   [[nodiscard]] bool translate_row(ShardId shard, const KeyValue& row, ShardRows& output);
@@ -49,6 +51,7 @@ class RowTranslator {
   /// The allocator and the counter, which stay, make the result unique.
   [[nodiscard]] InodeId map_inode(InodeId inode) const;
 
+  [[nodiscard]] bool translate_collection_row(ShardId shard, const KeyValue& row, ShardRows& output);
   void translate_entry(ShardId shard, std::string_view key, EntryRow entry, ShardRows& output);
   void translate_layout(InodeId directory, Layout layout, ShardRows& output);
   /// Returns one part for each shard, with the sums of the counters and without times.
@@ -57,6 +60,8 @@ class RowTranslator {
 
   std::uint32_t shard_count_;
   std::uint64_t name_hash_seed_;
+  BackupId backup_;
+  std::map<ShardId, std::uint64_t> pin_clocks_;  ///< Each is one step beyond the cut.
   /// Only the directories with several fragments, whose names may change shards.
   absl::flat_hash_map<InodeId, std::vector<CountedFragment>> split_directories_;
 };

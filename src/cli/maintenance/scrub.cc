@@ -9,7 +9,6 @@
 namespace fieldlock {
 namespace {
 
-constexpr std::size_t max_problem_count = 1000;
 /// The second pass keeps every key of its buckets in memory. These limit the buckets that it reads.
 constexpr std::uint64_t max_selected_row_count = 500'000;
 constexpr std::uint64_t max_selected_bucket_count = 2048;

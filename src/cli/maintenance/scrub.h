@@ -32,7 +32,12 @@ struct ScrubReport {
   std::uint64_t decided_transaction_count = 0;
   std::uint64_t unreported_part_count = 0;
   Duration longest_pause{};
+  /// Set by verify_objects.
+  std::uint64_t verified_object_count = 0;
+  std::uint64_t verified_byte_count = 0;
 };
+
+inline constexpr std::size_t max_problem_count = 1000;
 
 /// Checks the namespace and compares the replicas, at one cut. It changes nothing.
 Task<OrError<ScrubReport>> scrub_cluster(MaintenanceSession& session);

@@ -174,6 +174,7 @@ Result<ClusterStatus> Cluster::get_status(std::chrono::milliseconds timeout) con
     add_answer(*answer.status, status.servers.back(), status);
     for (const ServerId server : answer.status->awaited_servers)
       awaited_servers.insert(std::to_underlying(server));
+    if (status.store_warnings.empty()) status.store_warnings = answer.status->store_warnings;
     for (const ServerId server : answer.status->detoured_servers)
       failed_links.insert(std::minmax<std::uint32_t>({id, std::to_underlying(server)}));
     for (const ServerId server : answer.status->slow_link_servers)

@@ -12,6 +12,7 @@
 #include "common/config/config_reader.h"
 #include "common/config/files.h"
 #include "common/net/random_seed.h"
+#include "mount/directory_path/frozen_identity.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -19,14 +20,15 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint32_t format_version = 2;
+constexpr std::uint32_t frozen_format_version = 3;
 constexpr auto identity_name = "identity.toml";
 constexpr auto version_1_identity_name = "cluster-identity";
 constexpr std::string_view version_1_exclusion = "This directory needs Fieldlock 0.2 or later.\n";
 
-std::string format_identity(const DirectoryIdentity& identity) {
+std::string format_identity(const DirectoryIdentity& identity, std::uint32_t version = format_version) {
   return fmt::format(
       "format_version = {}\ndata_directory = \"{:016x}\"\nnamespace = \"{:016x}\"\nepoch = \"{:016x}\"\n",
-      format_version, std::to_underlying(identity.data_directory), std::to_underlying(identity.namespace_id),
+      version, std::to_underlying(identity.data_directory), std::to_underlying(identity.namespace_id),
       std::to_underlying(identity.epoch));
 }
 
@@ -51,6 +53,14 @@ OrError<> install_file(const fs::path& path, std::string_view text,
     result = make_file_failure("write", path);
   ::unlink(temporary_path.c_str());
   return result ? sync_parent_directory(path) : result;
+}
+
+OrError<DirectoryIdentity> read_identity_fields(ConfigReader& reader) {
+  const DirectoryIdentity identity{DataDirectoryId{reader.read_hexadecimal("data_directory")},
+                                   NamespaceId{reader.read_hexadecimal("namespace")},
+                                   NamespaceEpoch{reader.read_hexadecimal("epoch")}};
+  if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
+  return identity;
 }
 
 }  // namespace
@@ -83,16 +93,31 @@ OrError<DirectoryInspection> inspect_directory(const fs::path& directory) {
 
 OrError<DirectoryIdentity> read_identity(const fs::path& directory) {
   ConfigReader reader{directory / identity_name};
-  if (const std::uint32_t version = reader.read_integer("format_version", format_version, UINT32_MAX);
-      version > format_version) {
+  const std::uint32_t version = reader.read_integer("format_version", format_version, UINT32_MAX);
+  if (version > frozen_format_version) {
     return make_failure("the data directory {} has format version {}, and this build reads up to {}",
-                        directory.string(), version, format_version);
+                        directory.string(), version, frozen_format_version);
   }
-  const DirectoryIdentity identity{DataDirectoryId{reader.read_hexadecimal("data_directory")},
-                                   NamespaceId{reader.read_hexadecimal("namespace")},
-                                   NamespaceEpoch{reader.read_hexadecimal("epoch")}};
-  if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
-  return identity;
+  if (version == frozen_format_version) {
+    return make_failure(
+        "the data directory {} has format version {}, which only a cluster with this directory as its "
+        "content "
+        "store can use; see guide/data-directory.md",
+        directory.string(), version);
+  }
+  return read_identity_fields(reader);
+}
+
+std::optional<DirectoryIdentity> find_frozen_identity(const fs::path& directory) {
+  ConfigReader reader{directory / identity_name};
+  if (reader.read_integer("format_version", format_version, UINT32_MAX) != frozen_format_version)
+    return std::nullopt;
+  const OrError<DirectoryIdentity> identity = read_identity_fields(reader);
+  return identity ? std::optional{*identity} : std::nullopt;
+}
+
+OrError<> freeze_identity(const fs::path& directory, const DirectoryIdentity& identity) {
+  return install_file(directory / identity_name, format_identity(identity, frozen_format_version), ::rename);
 }
 
 std::optional<IdentityVersion> find_identity_version(int directory_descriptor) {

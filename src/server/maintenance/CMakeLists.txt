@@ -1,1 +1,1 @@
-add_component(maintenance fieldlock_totals fieldlock_replication external::zstd)
+add_component(maintenance fieldlock_store_markers fieldlock_routing fieldlock_totals fieldlock_replication external::zstd)

@@ -7,6 +7,7 @@
 
 #include "common/base/codec.h"
 #include "server/maintenance/image_queries.h"
+#include "server/namespace/extent_rows.h"
 
 namespace fieldlock {
 namespace {
@@ -18,6 +19,8 @@ constexpr std::uint64_t get_detail(auto enumerator) {
 }
 
 Counts make_count(std::uint64_t count) { return {.file_count = static_cast<std::int64_t>(count)}; }
+
+std::uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 Counts sum_contribution(const Contribution& contribution) {
   Counts sum = contribution.direct;
@@ -35,8 +38,8 @@ class SummandExtractor {
   template <class Row>
   void extract(std::string_view value) const {
     const std::optional<Row> row = decode<Row>(value);
-    constexpr bool is_on_any_shard =
-        std::same_as<Row, EntryRow> || std::same_as<Row, PartRow> || std::same_as<Row, std::monostate>;
+    constexpr bool is_on_any_shard = std::same_as<Row, EntryRow> || std::same_as<Row, PartRow> ||
+                                     std::same_as<Row, std::monostate> || std::same_as<Row, ObjectRow>;
     if (!row || (!is_on_any_shard && get_home_shard(inode_) != context_.shard)) return add_malformed_row();
     add_summands(*row);
   }
@@ -159,6 +162,28 @@ class SummandExtractor {
     visit_({{inode_, EquationKind::report_index, get_detail(context_.shard)}, stored});
   }
 
+  void add_live_bytes(EquationSide side, std::string_view object_key, std::uint64_t byte_count) const {
+    visit_({{parse_inode_key(object_key), EquationKind::live_bytes, get_detail(context_.shard),
+             hash_key(object_key)},
+            side,
+            make_count(byte_count)});
+  }
+
+  void add_summands(const ChunkRow& row) const {
+    for (const Extent& extent : row.extents) {
+      if (const auto* piece = std::get_if<PieceSource>(&extent.source))
+        add_live_bytes(counted, make_object_key(get_object_key(inode_, piece->object)), extent.range.length);
+    }
+  }
+
+  void add_summands(const ObjectRow& row) const {
+    if (row.death.has_value() != (row.live_bytes == 0)) add_malformed_row();
+    add_live_bytes(stored, key_, row.live_bytes);
+    if (row.pending_work == WorkKind::none) return;
+    const std::string work_key = make_work_key(row.pending_work).append(key_.substr(1));
+    visit_({{inode_, EquationKind::object_work, get_detail(context_.shard), hash_key(work_key)}, counted});
+  }
+
   std::string_view key_;
   InodeId inode_;
   const ImageContext& context_;
@@ -186,6 +211,15 @@ void for_each_summand(std::string_view key, std::string_view value, const ImageC
       return SummandExtractor{key, context, visit}.extract<Layout>(value);
     case RowKind::unreported:
       return SummandExtractor{key, context, visit}.extract<std::monostate>(value);
+    case RowKind::chunk:
+      return SummandExtractor{key, context, visit}.extract<ChunkRow>(value);
+    case RowKind::object:
+      return SummandExtractor{key, context, visit}.extract<ObjectRow>(value);
+    case RowKind::pending_work:
+      if (key.size() < 2 || !is_object_work(parse_work_kind(key))) return;
+      return visit(
+          {{parse_work_inode(key), EquationKind::object_work, get_detail(context.shard), hash_key(key)},
+           stored});
     default:
       return;
   }

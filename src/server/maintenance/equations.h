@@ -37,7 +37,11 @@ enum class EquationKind : std::uint8_t {
   directory_name,       ///< name hash: a directory's entry; its own copy of the name
   xattr_count,          ///< extended attributes; the inode's count
   report_index,         ///< shard: an unreported part; its row in the index of those
-  malformed_row,        ///< shard, row kind: a row that is undecodable or under a wrong key; nothing
+  /// shard, hash of an ObjectId: the lengths of the extents that name it; the object's live bytes. For a
+  /// pack, the key's inode is zero.
+  live_bytes,
+  object_work,    ///< shard, hash of the row's key: an object's pending work; the row for that
+  malformed_row,  ///< shard, row kind: a row that is undecodable or under a wrong key; nothing
   last = malformed_row,
 };
 

@@ -3,7 +3,9 @@
 #include <string>
 
 #include "common/protocol/client_messages.h"
+#include "contents/store/object_store.h"
 #include "server/maintenance/maintenance_messages.h"
+#include "server/mesh/routing/router.h"
 #include "server/replication/replicator.h"
 #include "server/replication/shard_replica.h"
 
@@ -33,6 +35,8 @@ struct MaintenanceEnvironment {
   Replicator& replicator;
   Store& store;
   AuthorityControl& authorities;
+  Router& router;
+  ObjectStore* object_store = nullptr;  ///< Null without a content store.
 
   /// Returns null for a shard that does not exist, or of which this server is no member.
   [[nodiscard]] ShardReplica* find_replica(ShardId shard) const {

@@ -1,7 +1,7 @@
 #pragma once
 
-// The requests behind scrub, backup and restore. Each travels in a MaintenanceCall, concerns only the server
-// that receives it, and is idempotent. docs/guide/maintenance.md describes the protocol.
+// The requests behind scrub, backup and restore. Each travels in a MaintenanceCall, and is idempotent. Most
+// concern only the server that receives them. docs/guide/maintenance.md describes the protocol.
 
 #include <cstdint>
 #include <optional>
@@ -11,7 +11,9 @@
 
 #include "common/base/codec.h"
 #include "common/protocol/cluster_map.h"
+#include "common/protocol/collection_calls.h"
 #include "common/protocol/transaction_messages.h"
+#include "contents/store/store_request.h"
 #include "server/maintenance/image_queries.h"
 
 namespace fieldlock {
@@ -119,9 +121,32 @@ struct FinishRestoreRequest {
   ShardId shard{};
 };
 
+/// The server forwards `call` to the authority of `shard`. It answers with Status::retry after `timeout`.
+struct CollectionRequest {
+  using Result = CollectionResult;
+  ShardId shard{};
+  CollectionCall call;
+  Duration timeout{};
+};
+
+/// The server sends `request` to the content store. It must concern only markers.
+struct MarkerRequest {
+  struct Result {
+    std::optional<StoreError> error;
+    StoreReply reply;
+  };
+  StoreRequest request;
+};
+
+/// Answered with whether the cluster has a content store.
+struct StorePresenceRequest {
+  using Result = bool;
+};
+
 using MaintenanceRequest =
     std::variant<ClusterMapRequest, OpenCutRequest, PauseRequest, ResumeRequest, SealCutRequest,
                  AnnotateCutRequest, RenewCutRequest, CloseCutRequest, ImageRequest, BeginRestoreRequest,
-                 LoadRowsRequest, FinishRestoreRequest>;
+                 LoadRowsRequest, FinishRestoreRequest, CollectionRequest, MarkerRequest,
+                 StorePresenceRequest>;
 
 }  // namespace fieldlock

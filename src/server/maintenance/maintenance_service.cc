@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "server/maintenance/store_forwarding.h"
+
 namespace fieldlock {
 namespace {
 
@@ -36,6 +38,11 @@ void MaintenanceService::start_request(Request request, ReplyCallback on_reply) 
   } else if constexpr (std::same_as<Request, CloseCutRequest>) {
     cuts_.erase(request.cut);
     on_reply(make_reply());
+  } else if constexpr (std::same_as<Request, StorePresenceRequest>) {
+    on_reply(make_reply(environment_.object_store != nullptr));
+  } else if constexpr (OneOf<Request, CollectionRequest, MarkerRequest>) {
+    spawn_handler(forwarded_requests_, forward_request(environment_, std::move(request)),
+                  std::move(on_reply));
   } else if constexpr (requires { request.cut; }) {
     start_cut_request(std::move(request), std::move(on_reply));
   } else {

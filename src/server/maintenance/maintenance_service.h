@@ -49,6 +49,7 @@ class MaintenanceService {
   Timer expiry_timer_;
   ShardLoader loader_;
   TaskScope load_requests_;
+  TaskScope forwarded_requests_;
 };
 
 }  // namespace fieldlock

@@ -1,5 +1,11 @@
 #include "server/runtime/node_host.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <array>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -18,6 +24,20 @@ constexpr int superseded_exit_code = 3;
 [[noreturn]] void exit_as_superseded() {
   log_error("another process with this server_id has joined the cluster since this one; exiting");
   std::_Exit(superseded_exit_code);
+}
+
+CollectionOptions make_collection_options(const ServerConfig& config,
+                                          const std::filesystem::path& data_directory) {
+  CollectionOptions options;
+  options.pass_interval = std::min<Duration>(options.pass_interval, config.content_retention_ms * 1ms / 5);
+  // Without a birth time, its fields stay zero.
+  struct statx status{};
+  check(::statx(AT_FDCWD, data_directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) == 0,
+        "the data directory, which this process has locked, can be examined");
+  const std::array<std::uint64_t, 3> identity{
+      status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
+  options.server_location = XXH3_64bits(identity.data(), sizeof(identity));
+  return options;
 }
 
 }  // namespace
@@ -62,6 +82,7 @@ NodeHost::NodeHost(EventLoop& loop, const ServerConfig& config, const LoopOption
                              .pipeline = {.are_all_followers_eager = count_local_servers(config) == 1},
                              .health = {.slow_round_trip = config.slow_server_ms * 1ms}},
              .authority = {.max_cached_bytes = std::size_t{config.row_cache_mib} << 20U,
+                           .collection = make_collection_options(config, stored_map.data_directory),
                            .content_retention = config.content_retention_ms * 1ms,
                            .log_warning = log_warning},
              .slow_operations = {config.slow_operation_ms * 1ms, log_warning},

@@ -74,6 +74,7 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
       reads_(context_, environment.options, space_, grants_, issuer_, gatherer_),
       results_(context_, environment.router, space_, environment.options),
       files_(transactions_, environment.object_store, environment.store_location, environment.options),
+      collection_(context_, environment.router, space_, files_.get_store(), environment.options.collection),
       mutations_(transactions_, results_, files_, balancer_.get_insertion_throttle(),
                  environment.options.max_mutation_count),
       draw_secret_(environment.options.draw_secret != nullptr ? environment.options.draw_secret
@@ -100,6 +101,7 @@ Task<> Authority::recover(std::size_t slice_row_count) {
   context_.counters.record("shard.authority_started");
   file_locks_.start_expiry();
   files_.start();
+  collection_.start_tasks();
   grants_.get_leases().start_recovery(holders_.list_processes());
   co_await restore_rows(slicer, rows, "\xff");
   co_await results_.run_expiry();
@@ -128,6 +130,8 @@ void Authority::restore_row(const KeyValue& row) {
   switch (static_cast<RowKind>(row.key.front())) {
     case RowKind::allocator:
       return space_.numbers.restore(decode_row<std::uint64_t>(row.value));
+    case RowKind::collection:
+      return collection_.restore_row(row);
     case RowKind::decision:
       return coordinator_.restore(parse_transaction_key(row.key),
                                   decode_row<std::vector<ShardId>>(row.value));
@@ -300,7 +304,7 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
     reply = (co_await entry.cancellation.run_interruptibly(files_.handle(requester.peer, std::move(request))))
                 .value_or(FileResult{Status::retry});
   } else if constexpr (OneOf<Request, CollectionCall>) {
-    reply = CollectionResult{"this server does not collect objects"};
+    reply = co_await collection_.handle(std::move(request));
   } else if constexpr (OneOf<Request, HandleKeyRead>) {
     reply = co_await read_handle_key();
   } else if constexpr (OneOf<Request, FileLockCall>) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "server/locking/issuer/file_lock_service.h"
+#include "server/shard/collection/collection_service.h"
 #include "server/shard/content_service.h"
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
@@ -47,6 +48,7 @@ class Authority {
   void receive(Peer sender, const IssuerMessage& message) { grants_.get_leases().receive(sender, message); }
   void handle_progress() { state_.handle_progress(); }
   void flush() { state_.flush(); }
+  [[nodiscard]] std::vector<std::string> list_store_warnings() const { return collection_.list_warnings(); }
   [[nodiscard]] ShardInspector& get_inspector() { return inspector_; }
 
   /// Tells the senders of unanswered requests to look for the next leader. Precedes destruction.
@@ -101,6 +103,7 @@ class Authority {
   ReadService reads_;
   ResultService results_;
   FileService files_;
+  CollectionService collection_;
   MutationService mutations_;
   std::uint64_t (*draw_secret_)();
   HandleKey handle_key_;  ///< Empty until its first use.

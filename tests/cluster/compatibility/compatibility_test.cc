@@ -4,6 +4,8 @@
 
 #include <regex>
 
+#include "cli/cluster/cluster_files.h"
+#include "client/content_calls.h"
 #include "cluster/maintenance/maintenance_support.h"
 #include "cluster/mount/mount_fixture.h"
 #include "cluster/support/batch_process.h"
@@ -93,6 +95,56 @@ class ReleasedData : public testing::TestWithParam<std::string> {
     }
   }
 
+  /// Follows the steps of docs/guide/data-directory.md, with a short retention.
+  static void migrate_to_store(const TestCluster& cluster) {
+    bind_copied_directory(cluster);
+    const json report = run_report(cluster, {"data-directory", "freeze", get_data_directory(cluster)});
+    EXPECT_EQ(report.at("recovered_file_count"), GetParam() >= "0.4.1" ? 1 : 0);
+    cluster.kill_servers({0, 1, 2});
+    for (std::uint32_t server = 0; server < fixture_server_count; ++server) {
+      const auto path = cluster.get_server_directory(server) / "server.toml";
+      const std::string text =
+          std::regex_replace(take_value(read_file(path)), std::regex{"content_retention_ms = \\d+\n"}, "");
+      take_value(replace_file(
+          path, "content_retention_ms = 1000\n" + text + report.at("store_table").get<std::string>(),
+          private_file_mode));
+    }
+    cluster.start_all_servers();
+  }
+
+  static void expect_bytes(const TestCluster& cluster, const std::string& path, const std::string& bytes) {
+    const CommandResult result = cluster.run_cli({"cat", "--uid", "0", "/" + path});
+    EXPECT_TRUE(result.exit_code == 0 && result.standard_output == bytes) << path << result.standard_error;
+  }
+
+  void expect_recorded_bytes(const TestCluster& cluster) const {
+    for (const auto& [name, text] : expected.at("contents").get<std::map<std::string, std::string>>())
+      expect_bytes(cluster, "files/" + name, text);
+  }
+
+  static std::size_t count_bases(const TestCluster& cluster) {
+    std::size_t base_count = 0;
+    for (const auto& bucket : std::filesystem::directory_iterator{get_data_directory(cluster)}) {
+      if (std::isdigit(bucket.path().filename().string().front()) != 0)
+        base_count += std::ranges::distance(std::filesystem::directory_iterator{bucket});
+    }
+    return base_count;
+  }
+
+  /// Returns the bytes of the files of the killed mount, by path.
+  [[nodiscard]] std::map<std::string, std::string> get_unfinished_contents() const {
+    std::map<std::string, std::string> contents;
+    for (const auto& [name, file] :
+         expected.value("unfinished", json::object()).get<std::map<std::string, json>>()) {
+      std::string bytes(file.at("size").get<std::size_t>(), '\0');
+      for (const auto& [offset, text] :
+           file.at("ranges").get<std::vector<std::pair<std::size_t, std::string>>>())
+        bytes.replace(offset, text.size(), text);
+      contents["scratch/unfinished/" + name] = std::move(bytes);
+    }
+    return contents;
+  }
+
   TemporaryDirectory fixture;
   json expected;
 };
@@ -100,14 +152,19 @@ class ReleasedData : public testing::TestWithParam<std::string> {
 /// Before 0.2.0, the servers recorded neither their data directory nor the removals of contents.
 using UnboundReleasedData = ReleasedData;
 using BoundReleasedData = ReleasedData;
+/// Since 0.4.1, the archive has the files of a killed mount.
+using UnfinishedReleasedData = ReleasedData;
 
 std::string format_test_name(const testing::TestParamInfo<std::string>& release) {
   return std::regex_replace(release.param, std::regex{"\\."}, "_");
 }
 
-INSTANTIATE_TEST_SUITE_P(Release, ReleasedData, testing::Values("0.1.0", "0.2.0", "0.3.0"), format_test_name);
+INSTANTIATE_TEST_SUITE_P(Release, ReleasedData, testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.1"),
+                         format_test_name);
 INSTANTIATE_TEST_SUITE_P(Release, UnboundReleasedData, testing::Values("0.1.0"), format_test_name);
-INSTANTIATE_TEST_SUITE_P(Release, BoundReleasedData, testing::Values("0.2.0", "0.3.0"), format_test_name);
+INSTANTIATE_TEST_SUITE_P(Release, BoundReleasedData, testing::Values("0.2.0", "0.3.0", "0.4.1"),
+                         format_test_name);
+INSTANTIATE_TEST_SUITE_P(Release, UnfinishedReleasedData, testing::Values("0.4.1"), format_test_name);
 
 TEST_P(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
   const TestCluster cluster = start_released_cluster();
@@ -157,6 +214,77 @@ TEST_P(ReleasedData, MountReadsAndExtendsTheContents) {
     write_text(open_path(first.get_path("files/" + name), O_WRONLY | O_APPEND), "appended");
     EXPECT_TRUE(read_path(second.get_path("files/" + name)) == text + "appended") << name;
   }
+}
+
+TEST_P(UnfinishedReleasedData, MountReadsTheFilesOfAKilledMount) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster = start_released_cluster();
+  bind_copied_directory(cluster);
+  const TestMount mount{cluster, "mount"};
+  ASSERT_EQ(get_unfinished_contents().size(), 2);
+  for (const auto& [path, bytes] : get_unfinished_contents())
+    EXPECT_TRUE(read_path(mount.get_path(path)) == bytes) << path;
+  EXPECT_FALSE(std::filesystem::exists(mount.get_path("scratch/unfinished/removed")));
+}
+
+TEST_P(ReleasedData, AFrozenDirectoryBecomesTheStore) {
+  const TestCluster cluster = start_released_cluster();
+  migrate_to_store(cluster);
+  expect_recorded_bytes(cluster);
+  for (const auto& [path, bytes] : get_unfinished_contents()) expect_bytes(cluster, path, bytes);
+  wait_for_clean_tree(cluster);
+  EXPECT_EQ(run_report(cluster, {"data-directory", "bind", get_data_directory(cluster)}).at("problem_count"),
+            0);
+
+  Client client = cluster.open_session();
+  take_value(client.call(SetSize{"/files/plain", 7}));
+  take_value(client.call(SetSize{"/files/plain", 9}));
+  expect_bytes(cluster, "files/plain", std::string{"plainpl\0\0", 9});
+  run_report(cluster, {"data-directory", "freeze", get_data_directory(cluster)});
+  EXPECT_THAT(run_report(cluster, {"store", "status"}).at("warnings"), testing::IsEmpty());
+}
+
+TEST_P(UnfinishedReleasedData, BasesAreDeletedAfterTheLastBackupThatNeedsThem) {
+  const TestCluster cluster = start_released_cluster();
+  migrate_to_store(cluster);
+  const std::size_t base_count = count_bases(cluster);
+  const std::string backup_path = fixture.get_path() / "migrated.backup";
+  const std::string backup_id = run_report(cluster, {"backup", backup_path}).at("id");
+  run_report(cluster, {"rm", "-r", "--uid", "0", "/files", "/scratch"});
+  Client client = cluster.open_session();
+  const std::unique_ptr<ContentCalls> calls = make_content_calls(client);
+  const auto wait_for_base_count = [&](const auto& matcher) {
+    return wait_until([&] {
+      calls->call_async(RetentionReport{}, {}, [](const Result<std::monostate>& /*result*/) {});
+      return testing::Value(count_bases(cluster), matcher);
+    });
+  };
+  const auto restore_and_check = [&](const std::string& path, const std::string& needed_backup) {
+    const TestCluster clone{{.server_count = 1}, [&](const ClusterSandbox& sandbox) {
+                              ClusterConfigs configs = take_value(create_cluster_configs(
+                                  {"127.0.0.1"}, {.base_port = sandbox.get_base_port(),
+                                                  .shard_count = 6,
+                                                  .store = StoreConfig{{get_data_directory(cluster)}}}));
+                              configs.servers.front().uses_realtime_threads = false;
+                              take_value(write_cluster_configs(sandbox.get_cluster_directory(), configs));
+                            }};
+    run_report(clone, {"restore", path});
+    expect_recorded_bytes(clone);
+    const std::string dependent =
+        "cluster." + run_report(clone, {"store", "status"}).at("epoch").get<std::string>();
+    run_report(cluster, {"backups", "forget", needed_backup, dependent});
+    run_report(cluster, {"backups", "release", needed_backup});
+  };
+
+  const json migration = run_report(cluster, {"backups", "list"}).at("backups").at(0);
+  ASSERT_EQ(migration.at("state"), "migration");
+  run_report(cluster, {"store", "sweep"});
+  EXPECT_EQ(count_bases(cluster), base_count);
+  restore_and_check(fixture.get_path() / "tree.backup", migration.at("id"));
+  // These were removed before the migration.
+  EXPECT_TRUE(wait_for_base_count(testing::Lt(base_count)));
+  restore_and_check(backup_path, backup_id);
+  EXPECT_TRUE(wait_for_base_count(testing::Eq(0U))) << count_bases(cluster);
 }
 
 TEST_P(UnboundReleasedData, FirstMountAcceptsANewDirectoryOnlyWithoutContents) {

@@ -1,3 +1,3 @@
-add_component(cluster_test_support fieldlock_cluster external::gtest)
+add_component(cluster_test_support fieldlock_cluster fieldlock_store_markers external::gtest)
 target_include_directories(fieldlock_cluster_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 add_dependencies(fieldlock_cluster_test_support fieldlockd fieldlock)

@@ -12,6 +12,7 @@
 #include "common/config/files.h"
 #include "common/net/listener.h"
 #include "common/net/random_seed.h"
+#include "contents/markers/markers.h"
 #include "contents/store/backends/store_backend.h"
 
 namespace fieldlock {
@@ -100,6 +101,7 @@ std::vector<ListedObject> SandboxStore::list_store_objects() const {
     objects.insert(objects.end(), reply->page.objects.begin(), reply->page.objects.end());
     has_more = reply->page.has_more;
   }
+  std::erase_if(objects, [](const ListedObject& object) { return object.name.starts_with(marker_prefix); });
   return objects;
 }
 

@@ -64,6 +64,7 @@ class SandboxStore {
   [[nodiscard]] const std::optional<StoreConfig>& get_store_config() const { return config_; }
   /// Requires TestStore::s3.
   [[nodiscard]] S3Server& get_s3_server() { return s3_server_.value(); }
+  /// Omits the markers.
   [[nodiscard]] std::vector<ListedObject> list_store_objects() const;
 
  private:

@@ -18,13 +18,18 @@ namespace fieldlock::simulation {
 /// A simulated cluster in a world of its own, with a client and an operator.
 class OperatedCluster {  // NOLINT(cppcoreguidelines-special-member-functions)
  public:
-  OperatedCluster(std::uint64_t seed, const Configuration& configuration)
+  /// `configure` and `prepare` run for each server, before its construction and its first start.
+  OperatedCluster(std::uint64_t seed, const Configuration& configuration,
+                  const std::function<void(NodeOptions&)>& configure = {},
+                  const std::function<void(ServerProcess&)>& prepare = {})
       : random(seed), network(world, random.draw_seed(), configuration.max_network_latency) {
     NodeOptions options = configuration.node;
     const std::uint32_t server_count = options.cluster_map.server_count;
     for (std::uint32_t id = 0; id < server_count; ++id) {
       options.server = static_cast<ServerId>(id);
+      if (configure) configure(options);
       servers.emplace_back(world, network, random.draw_seed(), options, configuration.disk);
+      if (prepare) prepare(servers.back());
     }
     for (ServerProcess& server : servers) server.start();
     operator_process.emplace(world, network, random.draw_seed(), server_count);

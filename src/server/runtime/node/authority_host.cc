@@ -71,6 +71,11 @@ void AuthorityHost::query_shards(const PeerQuery& query, PeerAnswer& answer) {
   }
 }
 
+std::vector<std::string> AuthorityHost::list_store_warnings() {
+  const Authority* authority = find_authority(get_home_shard(root_inode));
+  return authority != nullptr ? authority->list_store_warnings() : std::vector<std::string>{};
+}
+
 bool AuthorityHost::is_quiescent() const {
   return std::ranges::all_of(authorities_, [](const auto& element) { return element.second.is_quiescent(); });
 }

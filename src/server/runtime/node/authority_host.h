@@ -38,6 +38,7 @@ class AuthorityHost final : public ShardLogListener {
   void report_recovered_authorities();
 
   void query_shards(const PeerQuery& query, PeerAnswer& answer);
+  [[nodiscard]] std::vector<std::string> list_store_warnings();
   [[nodiscard]] bool is_quiescent() const;
 
  private:

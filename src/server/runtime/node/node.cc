@@ -1,6 +1,7 @@
 #include "server/runtime/node/node.h"
 
 #include <deque>
+#include <ranges>
 
 #include "server/maintenance/maintenance_service.h"
 #include "server/mesh/loop_calls.h"
@@ -50,7 +51,8 @@ class Node::Components : public LeadershipListener, public Administration, priva
         store(storage.store),
         loops(create_loops(hosts)),
         replicator(context, std::move(storage), *this, options.replication),
-        maintenance({context, replicator, store, authorities}) {
+        maintenance({context, replicator, store, authorities, loops.front().get_router(),
+                     hosts.front().object_store}) {
     mesh.set_revocation_count(options.cluster_map.membership.revoked_certificates.size());
   }
 
@@ -165,7 +167,12 @@ class Node::Components : public LeadershipListener, public Administration, priva
     for (const Counters::Map& values : co_await call_on_all_loops(context, copy_counters)) {
       for (const auto& [name, value] : values) sums[name] += value;
     }
+    const auto list_warnings = [this](std::size_t index) {
+      return loops[index].get_authorities().list_store_warnings();
+    };
+    const std::vector<std::vector<std::string>> warnings = co_await call_on_all_loops(context, list_warnings);
     StatusResult status = get_status();
+    std::ranges::copy(warnings | std::views::join, std::back_inserter(status.store_warnings));
     for (const auto& [name, value] : sums) status.counters.push_back({name, value});
     co_return status;
   }

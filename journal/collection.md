@@ -1,0 +1,67 @@
+# Deleting objects from the content store
+
+## Problem
+
+Contents became immutable objects. Something must delete them, and a wrong DELETE is the one operation of the new design that loses confirmed data silently.
+Other file systems protect unfinished uploads with a timeout of an hour. Fieldlock's safety depends on no clock, so the first design used names that contain their fence, and pins for backups.
+A review by a model found counterexamples in it, and independent tests by models found four losses in an earlier prototype. This file records what was chosen for each.
+
+## Models first
+
+Three SPIN models (`models/collection.pml`, `backup_markers.pml`, `store_token.pml`) have 29 broken variants, each with a counterexample. All 35 searches take about a minute of CPU time, nearly all of it in `gcc`.
+
+## Releasing a backup beside a restore
+
+| Option | Result |
+|---|---|
+| Delete the backup's marker, look for dependents, erase the pins | A refused release has destroyed the marker, so the backup can no longer be restored |
+| The same, and a refused release writes the marker again (the review's rule) | Two releases at once: one finds no dependent and erases the pins, the other finds the marker of a restore that is being refused, and writes the backup's marker again. A later restore accepts a backup without contents. `REWRITE_MARKER` finds it in 8 steps |
+| **Each release writes a marker of its own**, and the backup's marker goes only after the pins | No marker is ever written again. A killed release blocks restores until it is repeated, which loses nothing |
+
+The design wrote the backup's marker before the pins. But a leader must stop at a marker for which it has no pin, so every backup would have paused the collection. The marker now follows the pins.
+
+## A clone of a clone
+
+The earlier prototype lost objects here. Cluster B is restored from A's backup, and C from B's. C adopts B and releases B's backup, the operator removes B from the dependents of A's backup, and A releases it.
+C still refers to A's objects. Now a restored cluster and each of its backups register with every backup of their lineage.
+
+## A copy of a cluster
+
+| Option | Result |
+|---|---|
+| One rotating token, and a new leader waits 30 s before it rotates | The earlier prototype. A copy that was started while the original was stopped took the token after the wait, and deleted |
+| A token for each shard | The same fault, with 4 requests and a commit for each shard and pass |
+| Bind the token to the servers' addresses | Misses a copy that is started on the same ports, which is how people test one |
+| **The token also records the inode number and birth time of each server's data directory** | A copy of the files never deletes. One unchanged server vouches for the others, so servers can be rebuilt or moved one at a time. A move of all at once needs `store adopt`, and only leaks until then |
+
+The first version examined the `data_directory` of `server.toml`, which is relative to that file, and ignored the error, so every server had the same location. The simulator could not show that; a test that copies a real directory did.
+
+After a rollback, objects of the lost future stay until their names are closed again: blocks until their inode numbers are used, packs until the next term. That only leaks.
+
+A wrong first guess: a failed PUT of the token should stop deletions. A full store would then never be freed. Deletions now continue under the last token while the store answers "no space".
+
+## Adoption beside a running source
+
+The earlier prototype took the token's rotation for the source's heartbeat, and looked once. A source does not rotate after a failover, or while it is taken for a copy. The heartbeat is now a marker of its own, which every leader
+of the root's shard writes unconditionally. The adopter deletes the existing ones and requires that none appears, which needs no comparison of clocks. It looks again before every permit.
+
+`store adopt` takes the epoch as an argument. Without one, repeating an interrupted command would have adopted the next older source.
+
+## The epoch of a restored cluster
+
+A restore used to draw a new epoch. With a store, it keeps the epoch that the new cluster drew at its first start, and refuses a cluster that has ever issued an inode number. The epoch is then the same in each attempt of an
+interrupted restore, so the attempts share one dependent marker, and no server or client has cached another.
+
+## Pinned objects in the index of dead ones
+
+Leaving them there costs a scan of all pinned objects in every pass. They move to an index of retained objects, at the cost of one more write of three rows each.
+
+## The migration
+
+The design had a `data-directory collect` command for dead bases, and pins on all shards for earlier backups. The servers need access to the directory anyway, so the collector deletes bases like objects. The migration's pin is
+only a marker: while it exists, the permit excludes bases. So `freeze` needs no store on the servers, and `backups release` needs no special case.
+
+## Verifying objects
+
+`scrub --objects` could have read the objects of its cut, but the collector deletes some of them meanwhile, and a pin for a scrub would outlive a killed command. The leaders instead verify their current rows, with the
+code of the relocation, and read the row again before they report a missing object.

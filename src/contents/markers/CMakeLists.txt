@@ -1,0 +1,1 @@
+add_component(store_markers fieldlock_object_store fieldlock_protocol)
