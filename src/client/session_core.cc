@@ -116,6 +116,7 @@ struct SessionCore::State {
       return callback(std::unexpected(std::move(*error)));
     CallContext call = start_call(options.credentials, options.timeout);
     call.lock_fences = options.lock_fences;
+    file_locks.append_session_fences(call.lock_fences);
     tasks.spawn(run_inode_mutation(inode, std::move(operation), std::move(call), std::move(callback)));
   }
 

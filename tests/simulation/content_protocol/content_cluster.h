@@ -200,6 +200,13 @@ class ContentCluster : public testing::Test {
   }
   std::uint64_t get_probe_count(const char* name) { return world.get_counters().get(name); }
 
+  /// Counts blocks and packs.
+  std::size_t count_objects() {
+    return std::ranges::count_if(bucket.objects, [&](const auto& object) {
+      return object.first.starts_with(make_shard_prefix(epoch, ShardId{0}));
+    });
+  }
+
   /// Sends a request to the store as a client without the key.
   template <class Value>
   StoreResult<Value> request_store(auto send) {

@@ -47,6 +47,18 @@ TEST_F(NamelessFile, ItIsErasedWithoutAnyMountAndAfterAFailover) {
   EXPECT_FALSE(has_inode(inode));
 }
 
+TEST_F(NamelessFile, TheChunksOfALargeOneAreTrimmedAfterItsErasure) {
+  start_cluster();
+  HeldLease lease = create_file(*admin, "/f");
+  for (std::uint64_t index = 0; index < 100; ++index)
+    ASSERT_EQ(send_step(lease, upload_block(lease, index * chunk_bytes, "bytes")), Status::ok);
+  ASSERT_EQ(send_step(lease, ReleaseLease{1}), Status::ok);
+  ASSERT_TRUE(execute(*admin, Unlink{"/f"}));
+  world.run_for(2 * retention);
+  EXPECT_EQ(get_probe_count("contents.trimmed"), 1U);
+  EXPECT_FALSE(has_inode(lease.inode));
+}
+
 TEST_F(NamelessFile, AFileWithoutContentsIsErasedAtOnce) {
   start_cluster();
   const InodeId inode = create_file(*admin, "/f", FileCreation::plain).inode;

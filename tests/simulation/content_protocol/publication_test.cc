@@ -1,3 +1,4 @@
+#include "client/file_lock_client.h"
 #include "fieldlock/limits.h"
 #include "simulation/content_protocol/content_cluster.h"
 
@@ -55,6 +56,36 @@ TEST_F(Publications, ARefusalEndsTheGeneration) {
   EXPECT_EQ(get_size_group(lease.inode).size, 0U);
   lease = acquire_lease(*admin, lease.inode);
   EXPECT_EQ(send_step(lease, lease.make_write(0, "later")), Status::ok);
+}
+
+TEST_F(Publications, ALostFileLockRefusesOnlyThoseThatHaveNotApplied) {
+  start_cluster({}, 6);
+  RawClient& writer = add_client();
+  const InodeId locked = create_file(writer, "/locked", FileCreation::plain).inode;
+  const auto lock_file = [&](RawClient& client) {
+    return wait_for_result(start_call<void>(client, [&](ContentCalls& /*calls*/, auto done) {
+      client.process.get_file_locks().set_lock(1, {locked}, true, client.options, std::move(done));
+    }));
+  };
+  ASSERT_TRUE(lock_file(writer));
+  ASSERT_TRUE(execute(writer, Mkdir{.location = "/d", .fragment_count = 4}));
+  std::vector<std::pair<HeldLease, Publication>> files;
+  for (const char* path : {"/f", "/d/0", "/d/1", "/d/2", "/d/3"}) {
+    HeldLease lease = create_file(writer, path);
+    const Publication publication = lease.make_write(0, make_bytes(1000));
+    ASSERT_EQ(send_step(lease, publication), Status::ok);
+    files.emplace_back(lease, publication);
+  }
+  EXPECT_TRUE(std::ranges::any_of(
+      files, [&](const auto& file) { return get_home_shard(file.first.inode) != get_home_shard(locked); }));
+  writer.process.pause(40s);
+  ASSERT_TRUE(lock_file(*admin));
+  for (auto& [lease, publication] : files) {
+    EXPECT_EQ(send_step(lease, publication), Status::ok);
+    EXPECT_EQ(send_step(lease, lease.make_write(0, "late")), Status::no_locks);
+    EXPECT_FALSE(get_size_group(lease.inode).summary.has_writer);
+    EXPECT_EQ(read_file(*admin, lease.inode), make_bytes(1000));
+  }
 }
 
 TEST_F(Publications, MalformedOnesChangeNothing) {
@@ -215,9 +246,7 @@ TEST_F(Packs, AStalledPutIsHedgedOnce) {
   EXPECT_TRUE(outcome->has_value() && wait_for_result(outcome));
   world.run_for(5s);
   EXPECT_EQ(get_probe_count("contents.pack_hedged"), 1U);
-  EXPECT_EQ(std::ranges::count_if(bucket.objects,
-                                  [](const auto& object) { return object.first.contains("pack."); }),
-            1);
+  EXPECT_EQ(count_objects(), 1U);
   EXPECT_EQ(read_file(*admin, lease.inode), make_bytes(1000));
 }
 

@@ -34,9 +34,11 @@ Task<> ShardStore::read_epoch() {
       return rows.read_existing<NamespaceIdentity>(make_identity_key());
     });
     epoch_ = identity.epoch;
-  } else {
+  }
+  // The root's authority drops the query if this server seems silent.
+  while (epoch_ == NamespaceEpoch{}) {
     const FileResult result = co_await router_.call(get_home_shard(root_inode), FileCall{{}, StoreQuery{}});
-    epoch_ = std::get<StoreDescription>(result.reply).epoch;
+    if (const auto* description = std::get_if<StoreDescription>(&result.reply)) epoch_ = description->epoch;
   }
   epoch_waiters_.notify_all();
 }
@@ -58,6 +60,7 @@ ShardStore::OpenPack ShardStore::open_pack() {
 }
 
 bool ShardStore::is_closed(Workspace& workspace, const ObjectKey& object) const {
+  check(epoch_ != NamespaceEpoch{}, "closure is decided after the epoch is known");
   const ObjectId& id = object.id;
   if (id.epoch != epoch_) return true;
   if (id.is_pack()) {
