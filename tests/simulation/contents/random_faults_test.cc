@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "contents/markers/markers.h"
 #include "simulation/contents/content_cluster.h"
 #include "simulation/contents/content_workload.h"
 #include "simulation/fault_injector.h"
@@ -184,7 +185,7 @@ class ContentRun {  // NOLINT(cppcoreguidelines-special-member-functions)
     if (injector_) injector_->heal();
   }
 
-  /// A new mount reads all files.
+  /// A new mount reads all files. Then they are removed, which must empty the store.
   void check_final_state() {
     expectations_.may_fail_reads = false;
     SimulatedMount& reader = cluster_.add_mount();
@@ -195,6 +196,16 @@ class ContentRun {  // NOLINT(cppcoreguidelines-special-member-functions)
       });
     }
     std::ranges::move(cluster_.run_scrub(), std::back_inserter(violations_));
+
+    for (const CheckedFile& file : files_) EXPECT_TRUE(cluster_.execute(reader, Unlink{file.path}));
+    const auto& objects = cluster_.bucket.objects;
+    const auto find_leak = [&] {
+      return std::ranges::find_if(
+          objects, [](const auto& object) { return !object.first.starts_with(marker_prefix); });
+    };
+    if (!world_.run_until([&] { return find_leak() == objects.end(); }, 120s))
+      violations_.push_back(
+          fmt::format("the store keeps {} after all files are removed", find_leak()->first));
   }
 
   ContentCluster cluster_;
@@ -220,6 +231,13 @@ Configuration draw_content_configuration(Random& random) {
   Configuration configuration = ContentCluster::make_configuration();
   configuration.node.cluster_map = random.pick<ClusterMap>({{1, 1, 0}, {3, 2, 1}, {3, 4, 1}, {5, 3, 2}});
   configuration.max_network_latency = random.pick<Duration>({200us, 2ms});
+  AuthorityOptions& authority = configuration.node.authority;
+  authority.content_retention = 2s;
+  authority.contents.max_retention = 10s;
+  // Objects are deleted and relocated while mounts still use them.
+  authority.collection.pass_interval = random.pick<Duration>({50ms, 300ms});
+  authority.collection.sweep_interval = random.pick<Duration>({100ms, 1s});
+  authority.collection.relocation_bytes_per_second = std::uint64_t{1} << 30U;
   return configuration;
 }
 
@@ -251,12 +269,14 @@ void run_seeds(FaultMix faults, std::uint64_t default_seed_count, std::initializ
 TEST(ContentFaultTest, WithoutFaultsEveryCallSucceedsAndSeesEveryWrite) {
   run_seeds({}, 10,
             {"file.append_merged", "file.chunk_compacted", "file.timed_publication", "file.writer_waited",
-             "file.flush_recall_answered", "file.read_found_newer_version"});
+             "file.flush_recall_answered", "file.read_found_newer_version", "file.object_not_found",
+             "collection.object_relocated"});
 }
 
 TEST(ContentFaultTest, StoreFaultsLoseNoChange) {
-  run_seeds({.has_store_faults = true}, 20,
-            {"file.upload_repeated", "file.read_waited_for_store", "file.read_damaged"});
+  run_seeds(
+      {.has_store_faults = true}, 20,
+      {"file.upload_repeated", "file.read_waited_for_store", "file.read_damaged", "contents.pack_hedged"});
 }
 
 TEST(ContentFaultTest, PausedAndCrashedMountsLoseOnlyWhatTheyReport) {
@@ -265,7 +285,7 @@ TEST(ContentFaultTest, PausedAndCrashedMountsLoseOnlyWhatTheyReport) {
 
 TEST(ContentFaultTest, TheContractHoldsUnderAllFaults) {
   run_seeds({.has_store_faults = true, .has_mount_faults = true, .has_server_faults = true}, 30,
-            {"file.changes_lost"});
+            {"file.changes_lost", "collection.object_deleted", "fault.server_crash"});
 }
 
 }  // namespace
