@@ -62,6 +62,8 @@ void Detours::record_sent_frame(ServerId server) {
 }
 
 void Detours::record_received_frame(ServerId server, bool is_direct) {
+  // A peer that avoids a slow link echoes nothing on it. A failed link's detour says nothing about speed.
+  if (!is_direct && find_detour(server) == nullptr) slow_links_.record_slow_frame(server);
   Activity& activity = activities_[std::to_underlying(server)];
   activity.unanswered_frame_count = 0;
   if (is_direct) activity.direct_receive_time = scheduler_.get_time();

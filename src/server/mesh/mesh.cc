@@ -147,9 +147,7 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
     detours_->record_received_frame(server, path == Path::direct);
     SlowLinks& slow_links = detours_->get_slow_links();
     slow_links.record_bytes(server, frame.size());
-    // A peer that avoids the link echoes nothing on it.
-    if (path == Path::detour || round_trip >= SlowLinks::slow_round_trip)
-      slow_links.record_slow_frame(server);
+    if (round_trip >= SlowLinks::slow_round_trip) slow_links.record_slow_frame(server);
   }
   if (header.revocation_count > get_peer_revocation_count())
     shared_->peer_revocation_count = header.revocation_count;
