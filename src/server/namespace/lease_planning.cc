@@ -223,7 +223,6 @@ Status plan_operation(MutationPlanner& planner, const ContentOperation& operatio
   if (!inode) return inode.error();
   if (const Status status = check_regular_file(inode->row.type); status != Status::ok) return status;
   MapState map = read_map_state(inode->row);
-  planner.get_result().inode = inode->id;
   return std::visit([&](const auto& step) { return plan_step(planner, *inode, map, operation, step); },
                     operation.step);
 }
