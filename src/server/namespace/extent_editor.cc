@@ -12,6 +12,21 @@ std::uint64_t add_change(std::uint64_t sum, std::int64_t change) {
   return static_cast<std::uint64_t>(std::max<std::int64_t>(static_cast<std::int64_t>(sum) + change, 0));
 }
 
+/// Writers do not see holes, so they would never compact them.
+void join_holes(Extents& extents) {
+  Extents joined;
+  for (Extent& extent : extents) {
+    if (!joined.empty() && joined.back().range.get_end() == extent.range.offset &&
+        std::holds_alternative<HoleSource>(joined.back().source) &&
+        std::holds_alternative<HoleSource>(extent.source)) {
+      joined.back().range.length += extent.range.length;
+    } else {
+      joined.push_back(std::move(extent));
+    }
+  }
+  extents = std::move(joined);
+}
+
 /// `row` has its new live bytes, and its old pending work.
 WorkKind select_pending_work(const ObjectRow& row, std::int64_t live_change) {
   if (row.live_bytes == 0) return WorkKind::dead_object;
@@ -71,6 +86,9 @@ void ExtentEditor::count_extents(const Extents& extents, std::int64_t sign, Byte
 void ExtentEditor::write_changes() {
   // The chunks are not the real ones yet.
   if (!workspace_.is_complete()) return;
+  for (auto& [index, chunk] : chunks_) {
+    if (map_.base_size != 0) join_holes(chunk.edited);
+  }
   ByteChanges live_changes;
   std::erase_if(chunks_, [](const auto& element) { return element.second.stored == element.second.edited; });
   for (const auto& [index, chunk] : chunks_) {

@@ -123,7 +123,8 @@ Status plan_step(MutationPlanner& planner, LocalInode& inode, MapState& map,
     case PublicationState::applicable:
       break;
     case PublicationState::committed:
-      planner.get_result().token = FencingToken{map.version};
+      // A later generation may have truncated the file, so its version is not that of this publication.
+      planner.get_result().token = FencingToken{map.generation == publication.generation ? map.version : 0};
       planner.make_unconditional();
       return Status::ok;
     case PublicationState::lease_lost:

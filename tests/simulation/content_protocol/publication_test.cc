@@ -37,7 +37,8 @@ TEST_F(Publications, ARepetitionChangesNothingEvenAfterTheRelease) {
   for (const Publication& publication : {truncation, write, truncation, write})
     EXPECT_EQ(send_step(lease, publication), Status::ok);
   acquire_lease(add_mount(), lease.inode);
-  EXPECT_EQ(send_step(lease, write), Status::ok);
+  // The current version could include another generation's truncation.
+  EXPECT_EQ(wait_for_result(start_step(*admin, lease.inode, write)).value(), 0U);
   EXPECT_EQ(read_file(*admin, lease.inode), make_bytes(1000));
   EXPECT_EQ(get_probe_count("contents.pack_written"), 1U);
   EXPECT_EQ(wait_for_result(start_step(*admin, lease.inode, ReleaseLease{1})).value(), 2U);

@@ -84,7 +84,8 @@ TEST_F(ExtentRowsTest, APunchHidesTheBaseAndATruncationEndsIt) {
   workspace.put_inode(file, row);
   workspace.commit();
   ASSERT_EQ(cluster.execute({file}, ContentOperation{AcquireLease{}}).result.status, Status::ok);
-  ASSERT_EQ(publish({.holes = {{900, 500}}}), Status::ok);
+  ASSERT_EQ(publish({.holes = {{900, 50}}}), Status::ok);
+  ASSERT_EQ(publish({.holes = {{950, 500}}}), Status::ok);
   EXPECT_EQ(read_row<ChunkRow>(make_chunk_key(file, 0)).value().extents,
             (Extents{{{900, 100}, HoleSource{}}}));
   EXPECT_EQ(read_inode().select(file, Groups::size).size.value().summary.allocated_bytes, 900U);
