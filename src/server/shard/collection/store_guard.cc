@@ -48,9 +48,9 @@ Task<> StoreGuard::run_checks() {
     const TimePoint start_time = context_.scheduler.get_time();
     Findings findings;
     StoreResult<> result = co_await check_own_epoch(findings);
-    for (std::size_t index = 0; index < lineage_.size(); ++index) {
-      if (result && lineage_[index].is_adopted && findings.permit.includes(epoch_))
-        result = co_await check_adopted_epoch(lineage_[index].epoch, findings);
+    for (const InheritedEpoch& inherited : lineage_) {
+      if (result && inherited.is_adopted && findings.permit.includes(epoch_))
+        result = co_await check_adopted_epoch(inherited.epoch, findings);
     }
     if (result && identity.may_have_data_directory()) result = co_await check_bases(findings);
     if (!result) findings.warnings.push_back("No object is deleted: " + result.error().message);
