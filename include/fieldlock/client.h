@@ -78,6 +78,7 @@ struct ServerReport {
   /// Why it hands its shards and sessions to other servers: slow_round_trips, slow_reads, slow_syncs, demoted
   /// or stopping. Empty if it does not.
   std::string degradation;
+  std::uint32_t protocol_version = 0;  ///< The latest that its build has; 0 if it did not answer.
 
   [[nodiscard]] bool is_member() const {
     return state != ServerState::drained && state != ServerState::removed;
@@ -104,9 +105,11 @@ struct ClusterStatus {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> failed_links;
   /// Why the content store keeps objects that no file needs, such as an incomplete backup.
   std::vector<std::string> store_warnings;
-  /// Likewise, the pairs that avoid their link because it is slow or loses packets.
+  /// The pairs of servers that avoid their link because it is slow or loses packets.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> slow_links;
   std::vector<std::string> critical_racks;  ///< The loss of any one of them leaves a shard without a quorum.
+  std::uint32_t active_version = 0;         ///< The protocol version that the cluster runs.
+  std::uint32_t min_client_version = 0;     ///< The cluster refuses clients that lack it.
 };
 
 /// One session: a connection, a lease and a grant cache. It connects on first use, and resends and fails over

@@ -24,6 +24,7 @@ void write_server(JsonWriter& writer, const ServerReport& server, bool includes_
   writer.write("is_degraded", !server.degradation.empty());
   if (!server.degradation.empty()) writer.write("degradation", server.degradation);
   if (!server.build_version.empty()) writer.write("build_version", server.build_version);
+  if (server.protocol_version != 0) writer.write("protocol_version", server.protocol_version);
   writer.write("led_shard_count", server.led_shard_count);
   writer.write("preferred_shard_count", server.preferred_shard_count);
   if (includes_counters) {
@@ -127,6 +128,8 @@ std::string format_status_json(const ClusterStatus& status, bool includes_counte
   write_setting("failure_tolerance", status.failure_tolerance);
   write_setting("shard_count", status.shard_count);
   write_setting("membership_version", status.membership_version);
+  write_setting("active_version", status.active_version);
+  write_setting("min_client_version", status.min_client_version);
   writer.write("is_membership_changing", status.is_membership_changing);
   writer.write("awaited_servers", status.awaited_servers);
   write_setting("shard_count_without_quorum", status.shard_count_without_quorum);
@@ -178,6 +181,13 @@ std::string format_status_table(const ClusterStatus& status, bool includes_count
   }
   text += format_critical_racks(status.critical_racks);
   for (const std::string& warning : status.store_warnings) text += escape_for_terminal(warning) + '\n';
+  if (std::ranges::max(status.servers, {}, &ServerReport::protocol_version).protocol_version >
+      status.active_version) {
+    text += fmt::format(
+        "The cluster runs protocol version {}. When all servers have the new build, run `fieldlock cluster "
+        "finalize`.\n",
+        status.active_version);
+  }
   if (status.is_membership_changing)
     text +=
         "A change of membership is in progress. It needs each new server, and a majority of "

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "cli/cluster/rolling_upgrade.h"
+#include "cli/cluster/version_finalization.h"
 #include "cli/cluster_commands.h"
 #include "common/json/terminal_escape.h"
 
@@ -35,6 +36,24 @@ void declare_upgrade_options(const Command& command, UpgradeOptions& options) {
                    false);
 }
 
+struct FinalizeArguments {
+  std::filesystem::path directory;
+  std::optional<std::uint32_t> min_client_version;
+};
+
+int run_finalize(const FinalizeArguments& arguments, const Invocation& /*invocation*/) {
+  const ClusterVersions versions =
+      get_value_or_throw(finalize_version(arguments.directory, arguments.min_client_version));
+  fmt::print("The cluster runs protocol version {}.\n", versions.active_version);
+  return EXIT_SUCCESS;
+}
+
+void declare_finalize_options(const Command& command, FinalizeArguments& arguments) {
+  add_directory_option(command, arguments.directory);
+  command.add_count("--min-client-version", arguments.min_client_version,
+                    "Also refuse clients that lack this protocol version");
+}
+
 }  // namespace
 
 void add_upgrade_command(CommandLine& command_line, CLI::App& parent) {
@@ -43,6 +62,12 @@ void add_upgrade_command(CommandLine& command_line, CLI::App& parent) {
       {"upgrade", "Membership", "Restart the servers one at a time, with a newer or an older build",
        "cluster upgrade --directory demo --executable new/bin/fieldlockd"},
       run_upgrade, declare_upgrade_options);
+  command_line.add_command<FinalizeArguments>(
+      parent,
+      {"finalize", "Membership",
+       "Start to use the servers' protocol version; older builds then cannot return",
+       "cluster finalize --directory demo"},
+      run_finalize, declare_finalize_options);
 }
 
 }  // namespace fieldlock::cli

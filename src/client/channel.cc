@@ -34,7 +34,7 @@ template <class Message>
 void Channel::queue_message(const Message& message) {
   if (frame_.empty()) context_.get_transport().request_flush();
   const std::size_t earlier_bytes = frame_.size();
-  append_message(frame_, message);
+  append_message(frame_, message, version_);
   unconfirmed_bytes_ += frame_.size() - earlier_bytes;
   if (frame_.size() >= frame_flush_bytes) send_frame();
 }
@@ -107,7 +107,7 @@ void Channel::close() {
   timer_.cancel();
   if (!server_) return;
   cache_.reset();
-  append_message(frame_, Goodbye{});
+  append_message(frame_, Goodbye{}, version_);
   send_frame();
   context_.get_transport().close(*server_);
   forget_server();
@@ -118,7 +118,7 @@ void Channel::receive(ServerId server, std::string_view frame) {
   while (!decoder.is_at_end()) {
     const bool was_selected = server_ == server;
     ServerMessage message;
-    if (!decoder.read(message)) {
+    if (!reader_.read_message(server, decoder, message)) {
       return was_selected ? fail_over("malformed frame")
                           : selector_.fail_attempt(server, "malformed frame", false);
     }
@@ -151,6 +151,8 @@ void Channel::handle_disconnect(ServerId server, std::string_view reason) {
 
 void Channel::open(ServerId server, const Welcome& welcome, TimePoint renewal_time) {
   server_ = server;
+  version_ = welcome.version;
+  if (version_ > previous_protocol_version) queue_message(SelectVersion{version_});
   lease_duration_ = welcome.lease_duration;
   last_renewal_time_ = renewal_time;
   is_suspended_ = false;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "client/grant_cache.h"
+#include "client/message_codec.h"
 #include "client/server_selector.h"
 #include "client/session_context.h"
 #include "common/protocol/client_messages.h"
@@ -36,6 +37,8 @@ class Channel {
       : context_(context), selector_(selector), cache_(cache), observer_(observer) {}
 
   [[nodiscard]] std::optional<ServerId> get_server() const { return server_; }
+  /// Returns the protocol version of the latest connection. A call may use only its fields and operations.
+  [[nodiscard]] std::uint32_t get_version() const { return version_; }
   [[nodiscard]] bool is_moving() const { return server_ && selector_.is_running(); }
   [[nodiscard]] std::uint32_t get_request_epoch() const { return request_epoch_; }
   /// Returns the number of the frame that is not sent yet. It grows with each frame.
@@ -99,6 +102,8 @@ class Channel {
   ChannelObserver& observer_;
 
   std::optional<ServerId> server_;
+  ServerMessageReader reader_;
+  std::uint32_t version_ = previous_protocol_version;
   std::string frame_;
   std::uint64_t frame_number_ = 0;
   std::size_t unanswered_call_count_ = 0;

@@ -2,9 +2,9 @@
 
 #include <map>
 #include <random>
-#include <set>
 
 #include "client/client_transport.h"
+#include "client/message_codec.h"
 #include "common/base/future.h"
 #include "common/protocol/client_messages.h"
 #include "fieldlock/client.h"
@@ -40,7 +40,8 @@ class DirectCaller {
   Scheduler& scheduler_;
   ClientTransport& transport_;
   std::mt19937_64 random_;
-  std::set<ServerId> connected_servers_;
+  std::map<ServerId, std::uint32_t> send_versions_;  ///< Of the connected servers.
+  ServerMessageReader reader_;
   std::map<std::uint64_t, PendingCall> calls_;
   std::uint64_t last_call_id_ = 0;
 };

@@ -141,10 +141,11 @@ void ServerSelector::start_attempt() {
   candidates_.pop_back();
   attempts_.push_back({.server = server, .start_time = context_.get_time()});
   std::string frame;
-  append_message(
-      frame,
-      Hello{protocol_version, context_.get_client_id(), context_.get_transport().get_process(),
-            context_.get_transport().get_required_epoch(), context_.get_transport().get_data_directory()});
+  append_hello(frame, {{},
+                       context_.get_client_id(),
+                       context_.get_transport().get_process(),
+                       context_.get_transport().get_required_epoch(),
+                       context_.get_transport().get_data_directory()});
   append_message(frame, RenewLease{context_.get_time()});
   context_.get_transport().connect(server);
   context_.get_transport().send(server, frame);

@@ -40,6 +40,7 @@ ClusterMap create_cluster_map(std::uint32_t server_count, const ClusterSettings&
       .name_hash_seed = settings.name_hash_seed.value_or(read_random_seed())};
   if (!settings.racks.empty())
     map.set_membership(make_initial_membership(settings.racks, map.failure_tolerance));
+  map.membership.versions.value = {.server_version = protocol_version, .active_version = protocol_version};
   return map;
 }
 

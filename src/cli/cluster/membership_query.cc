@@ -39,6 +39,7 @@ OrError<MembershipReplies> query_membership(const ClusterConfigs& configs, const
       if (busiest_status == nullptr || answer.status->led_shard_count > busiest_status->led_shard_count)
         busiest_status = &*answer.status;
       membership = answer.status->membership;
+      replies.protocol_versions[servers[index]] = answer.status->protocol_version;
       if (membership->version > replies.newest.version && membership->is_valid())
         replies.newest = *membership;
     }

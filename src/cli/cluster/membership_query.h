@@ -15,6 +15,7 @@ struct MembershipReplies {
   std::map<ServerId, std::optional<Membership>> answers;  ///< Of each server that has not left.
   /// That of the answering server which leads the most shards. One with another value cannot join the others.
   Duration lease_duration{};
+  std::map<ServerId, std::uint32_t> protocol_versions;  ///< The latest of each answering server's build.
 };
 
 /// How long a command waits for its first answer. A cluster that is silent for longer is probably stopped.

@@ -33,6 +33,10 @@ void add_answer(const StatusResult& answer, ServerReport& report, ClusterStatus&
   status.shard_count = answer.shard_count;
   report.state = answer.is_up ? ServerState::up : ServerState::catching_up;
   report.build_version = answer.build_version;
+  report.protocol_version = answer.protocol_version;
+  const ClusterVersions& versions = answer.membership.versions.value;
+  status.active_version = std::max(status.active_version, versions.active_version);
+  status.min_client_version = std::max(status.min_client_version, versions.min_client_version);
   report.is_disk_low = answer.storage.is_disk_low;
   report.is_disk_full = answer.storage.is_disk_full;
   report.is_out_of_space = answer.storage.is_out_of_space;

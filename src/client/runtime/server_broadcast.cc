@@ -53,7 +53,7 @@ class Broadcast {
   void receive(std::size_t index, std::string_view frame) {
     Decoder decoder{frame};
     ServerMessage message;
-    while (!decoder.is_at_end() && decoder.read(message)) {
+    while (!decoder.is_at_end() && reader_.read_message(servers_[index], decoder, message)) {
       if (std::holds_alternative<ConnectionLimitNotice>(message))
         answers_[index].is_at_connection_limit = true;
       if (const auto* rejection = std::get_if<Rejection>(&message)) {
@@ -91,6 +91,7 @@ class Broadcast {
   std::vector<Connection> connections_;
   std::vector<ServerAnswer> answers_;
   Callback<std::vector<ServerAnswer>> callback_;
+  ServerMessageReader reader_;
   Timer timer_;
 };
 
@@ -105,9 +106,10 @@ Result<std::vector<ServerAnswer>> broadcast_call(Cluster::Runtime& runtime,
   // Without a host, these calls also work on one that is evicted.
   ClientProcess process = runtime.get_process();
   process.host.clear();
-  append_message(frame, Hello{protocol_version, ClientId{read_random_seed() | 1U}, process});
-  append_message(frame,
-                 Call{.call_id = 1, .timeout_ms = static_cast<std::uint32_t>(timeout.count()), .body = body});
+  const Call call{.call_id = 1, .timeout_ms = static_cast<std::uint32_t>(timeout.count()), .body = body};
+  const std::uint32_t version = get_initial_version(call);
+  append_hello(frame, {.client = ClientId{read_random_seed() | 1U}, .process = process}, version);
+  append_message(frame, call, version);
   EventLoop& loop = runtime.select_thread().get_loop();
   Broadcast broadcast{runtime, loop, servers, frame};
   return wait_for_result<std::vector<ServerAnswer>>([&](Callback<std::vector<ServerAnswer>> callback) {

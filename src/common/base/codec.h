@@ -22,6 +22,8 @@
 #include <vector>
 
 #include "common/base/bytes.h"
+#include "common/base/check.h"
+#include "common/base/versioned.h"
 #include "fieldlock/types.h"
 
 namespace fieldlock {
@@ -69,25 +71,37 @@ inline constexpr std::uint16_t ownership_extension_flag = 010000;
 /// The output of a dry run, which is an upper bound of the encoded size.
 struct SizeBound {
   std::size_t byte_count = 0;
-  [[nodiscard]] SizeBound put(std::uint64_t /*number*/) const { return {byte_count + max_varint_bytes}; }
-  [[nodiscard]] SizeBound put(std::string_view bytes) const { return {byte_count + bytes.size()}; }
+  std::uint32_t required_version = 0;  ///< The earliest that can encode the value.
+  [[nodiscard]] SizeBound put(std::uint64_t /*number*/) const {
+    return {byte_count + max_varint_bytes, required_version};
+  }
+  [[nodiscard]] SizeBound put(std::string_view bytes) const {
+    return {byte_count + bytes.size(), required_version};
+  }
+  [[nodiscard]] SizeBound require_version(std::uint32_t version) const {
+    return {byte_count, std::max(required_version, version)};
+  }
+  [[nodiscard]] static bool has_version(std::uint32_t /*version*/) { return true; }
 };
 
 /// An output with enough room. It is passed by value, so that it stays in a register.
 struct WritePosition {
   char* next = nullptr;
+  std::uint32_t version = latest_version;
+  [[nodiscard]] WritePosition require_version(std::uint32_t /*version*/) const { return *this; }
+  [[nodiscard]] bool has_version(std::uint32_t field_version) const { return field_version <= version; }
   [[nodiscard]] WritePosition put(std::uint64_t number) const {
-    if (number >= 0x80U) return put_long_varint(next, number);
+    if (number >= 0x80U) return {put_long_varint(next, number), version};
     *next = static_cast<char>(number);
-    return {next + 1};
+    return {next + 1, version};
   }
   [[nodiscard]] WritePosition put(std::string_view bytes) const {
     // std::ranges::copy of libstdc++ 12 does not call memcpy for a const source.
-    return {next + bytes.copy(next, bytes.size())};
+    return {next + bytes.copy(next, bytes.size()), version};
   }
 
   /// Encodes the first eight bytes without a branch. It may write to all max_varint_bytes at `bytes`.
-  [[gnu::noinline]] static WritePosition put_long_varint(char* bytes, std::uint64_t number) {
+  [[gnu::noinline]] static char* put_long_varint(char* bytes, std::uint64_t number) {
     // Each step opens gaps in the middle of the bit groups.
     std::uint64_t word = (number & 0x0FFF'FFFFU) | ((number << 4U) & 0x0FFF'FFFF'0000'0000U);
     word = (word & 0x0000'3FFF'0000'3FFFU) | ((word << 2U) & 0x3FFF'0000'3FFF'0000U);
@@ -96,7 +110,7 @@ struct WritePosition {
     bytes[sizeof(word)] = static_cast<char>(number >> 56U);
     const auto last_index = static_cast<unsigned>(std::bit_width(number) - 1) / 7;
     bytes[last_index] = static_cast<char>(number >> (7 * last_index));
-    return {bytes + last_index + 1};
+    return bytes + last_index + 1;
   }
 };
 
@@ -127,10 +141,11 @@ SizeBound write_with_length(SizeBound output, const Value& value) {
 template <class Value>
 WritePosition write_with_length(WritePosition output, const Value& value) {
   char* fields = output.next + max_varint_bytes;
-  const auto size = static_cast<std::size_t>(write_aggregate(WritePosition{fields}, value).next - fields);
+  const auto size =
+      static_cast<std::size_t>(write_aggregate(WritePosition{fields, output.version}, value).next - fields);
   output = output.put(size);
   std::memmove(output.next, fields, size);
-  return {output.next + size};
+  return {output.next + size, output.version};
 }
 
 template <class Output, class Value>
@@ -163,7 +178,16 @@ Output write(Output output, const Value& value) {
     return output;
   } else if constexpr (is_instance<Value, std::variant>) {
     output = output.put(value.index());
-    return std::visit([output](const auto& alternative) { return write(output, alternative); }, value);
+    return std::visit(
+        [output]<class Alternative>(const Alternative& alternative) {
+          return write(output.require_version(get_introduced_version<Alternative>()), alternative);
+        },
+        value);
+  } else if constexpr (IsVersionedField<Value>) {
+    if constexpr (Value::omission == Omission::aborts) {
+      if (value != Value{}) output = output.require_version(Value::field_version);
+    }
+    return output.has_version(Value::field_version) ? write(output, value.value) : output;
   } else if constexpr (std::is_empty_v<Value>) {
     return output;
   } else if constexpr (IsLengthPrefixed<Value>) {
@@ -176,21 +200,28 @@ Output write(Output output, const Value& value) {
 }
 }  // namespace codec_detail
 
+/// Returns the earliest version that can encode `value`.
+template <class Value>
+[[nodiscard]] std::uint32_t find_required_version(const Value& value) {
+  return codec_detail::write(codec_detail::SizeBound{}, value).required_version;
+}
+
 /// Appends the encoding of `value` to `output`.
 template <class Value>
-void append_encoded(std::string& output, const Value& value) {
+void append_encoded(std::string& output, const Value& value, std::uint32_t version = latest_version) {
   using codec_detail::WritePosition;
-  const std::size_t max_size = codec_detail::write(codec_detail::SizeBound{}, value).byte_count;
+  const auto [max_size, required_version] = codec_detail::write(codec_detail::SizeBound{}, value);
+  check(required_version <= version, "a message has only fields and alternatives of its version");
   // A small value is copied once more, so that `output` grows only by its real size.
   std::array<char, 1024> buffer;
   if (max_size <= buffer.size()) {
-    const char* end = codec_detail::write(WritePosition{buffer.data()}, value).next;
+    const char* end = codec_detail::write(WritePosition{buffer.data(), version}, value).next;
     output.append(buffer.data(), static_cast<std::size_t>(end - buffer.data()));
     return;
   }
   const std::size_t old_size = output.size();
   output.resize_and_overwrite(old_size + max_size, [&](char* bytes, std::size_t /*size*/) {
-    return codec_detail::write(WritePosition{bytes + old_size}, value).next - bytes;
+    return codec_detail::write(WritePosition{bytes + old_size, version}, value).next - bytes;
   });
 }
 
@@ -200,17 +231,20 @@ inline void append_varint(std::string& output, std::uint64_t value) {
 }
 
 template <class Value>
-[[nodiscard]] std::string encode(const Value& value) {
+[[nodiscard]] std::string encode(const Value& value, std::uint32_t version = latest_version) {
   std::string output;
-  append_encoded(output, value);
+  append_encoded(output, value, version);
   return output;
 }
 
 /// Reads consecutive values from untrusted bytes. A decoded std::string_view points into the input.
 class Decoder {
  public:
-  explicit Decoder(std::string_view input) : input_(input) {}
+  explicit Decoder(std::string_view input, std::uint32_t version = latest_version)
+      : input_(input), version_(version) {}
 
+  /// Selects the version of the following values.
+  void set_version(std::uint32_t version) { version_ = version; }
   [[nodiscard]] bool is_at_end() const { return input_.empty(); }
   [[nodiscard]] std::string_view get_remainder() const { return input_; }
 
@@ -250,10 +284,13 @@ class Decoder {
       std::size_t index = 0;
       return read(index) &&
              read_alternative(value, index, std::make_index_sequence<std::variant_size_v<Value>>{});
+    } else if constexpr (IsVersionedField<Value>) {
+      value = {};
+      return Value::field_version > version_ || read(value.value);
     } else if constexpr (std::is_empty_v<Value>) {
       return true;
     } else if constexpr (codec_detail::IsLengthPrefixed<Value>) {
-      Decoder fields{std::string_view{}};
+      Decoder fields{{}, version_};
       return read(fields.input_) && fields.read_aggregate(value) && fields.is_at_end();
     } else {
       const bool is_valid = read_aggregate(value);
@@ -408,16 +445,20 @@ class Decoder {
 
   template <class Variant, std::size_t... Indexes>
   bool read_alternative(Variant& value, std::size_t index, std::index_sequence<Indexes...> /*indexes*/) {
-    return ((index == Indexes && read(value.template emplace<Indexes>())) || ...);
+    return ((index == Indexes &&
+             get_introduced_version<std::variant_alternative_t<Indexes, Variant>>() <= version_ &&
+             read(value.template emplace<Indexes>())) ||
+            ...);
   }
 
   std::string_view input_;
+  std::uint32_t version_;
 };
 
 /// Decodes `input`, which must hold exactly one value.
 template <class Value>
-[[nodiscard]] std::optional<Value> decode(std::string_view input) {
-  Decoder decoder{input};
+[[nodiscard]] std::optional<Value> decode(std::string_view input, std::uint32_t version = latest_version) {
+  Decoder decoder{input, version};
   std::optional<Value> value{Value{}};
   if (!decoder.read(*value) || !decoder.is_at_end()) value.reset();
   return value;

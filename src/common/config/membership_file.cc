@@ -13,15 +13,20 @@ struct MembershipFile {
   std::uint64_t checksum = 0;
 };
 
-std::uint64_t compute_checksum(const Membership& membership, const ServerConfig& config,
-                               bool has_cluster_id) {
-  const std::string bytes = encode(membership) + (has_cluster_id ? config.cluster_id : "");
+std::uint64_t compute_checksum(const Membership& membership, std::uint32_t version,
+                               const ServerConfig& config, bool has_cluster_id) {
+  const std::string bytes = encode(membership, version) + (has_cluster_id ? config.cluster_id : "");
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), config.cluster_map.name_hash_seed);
 }
 
-bool has_checksum(const std::optional<MembershipFile>& file, const ServerConfig& config,
-                  bool has_cluster_id) {
-  return file && file->checksum == compute_checksum(file->membership, config, has_cluster_id);
+std::optional<Membership> parse_file(std::string_view bytes, const ServerConfig& config,
+                                     bool has_cluster_id) {
+  for (const std::uint32_t version : stored_membership_versions) {
+    const auto file = decode<MembershipFile>(bytes, version);
+    if (file && file->checksum == compute_checksum(file->membership, version, config, has_cluster_id))
+      return file->membership;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -36,27 +41,27 @@ OrError<ClusterMap> read_current_map(const std::filesystem::path& directory, con
   if (!is_present(path)) return map;
   const auto contents = read_file(path);
   if (!contents) return std::unexpected(contents.error());
-  auto file = decode<MembershipFile>(*contents);
-  if (!file || !(has_checksum(file, config, true) || has_checksum(file, config, false)) ||
-      !file->membership.is_valid()) {
+  std::optional<Membership> membership = parse_file(*contents, config, true);
+  if (!membership) membership = parse_file(*contents, config, false);
+  if (!membership || !membership->is_valid()) {
     return make_failure(
         "{} is damaged or belongs to another cluster; replace it with that of a running server",
         path.string());
   }
-  map.set_membership(std::move(file->membership));
+  map.set_membership(std::move(*membership));
   return map;
 }
 
 bool lacks_cluster_id(const std::filesystem::path& directory, const ServerConfig& config) {
   const auto contents = read_file(get_membership_path(directory));
-  return contents && has_checksum(decode<MembershipFile>(*contents), config, false);
+  return contents && parse_file(*contents, config, false);
 }
 
 OrError<> write_membership_file(const std::filesystem::path& directory, const ServerConfig& config,
                                 const Membership& membership) {
-  return replace_file(get_membership_path(directory),
-                      encode(MembershipFile{membership, compute_checksum(membership, config, true)}),
-                      public_file_mode);
+  const std::uint32_t version = stored_membership_versions.front();
+  const MembershipFile file{membership, compute_checksum(membership, version, config, true)};
+  return replace_file(get_membership_path(directory), encode(file, version), public_file_mode);
 }
 
 }  // namespace fieldlock

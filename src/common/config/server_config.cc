@@ -57,6 +57,7 @@ shard_count = {}
 failure_tolerance = {}
 lease_ms = {}
 name_hash_seed = "{:016x}"
+initial_version = {}
 {}
 {}{})";
 
@@ -150,6 +151,9 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   std::ignore = reader.read_boolean("move_slow_leaders", false);
   config.cluster_id = reader.read_string("cluster.id");
   config.cluster_map = read_cluster_map(reader, server_count);
+  const std::uint32_t version = reader.read_integer("cluster.initial_version", first_negotiated_version,
+                                                    UINT32_MAX, first_negotiated_version);
+  config.cluster_map.membership.versions.value = {.server_version = version, .active_version = version};
   config.store = read_store_table(reader);
   config.credentials = reader.read_credentials();
   if (auto finished = reader.finish_reading(); !finished) return std::unexpected(finished.error());
@@ -170,8 +174,8 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
       format_loop_count_line("shard_loops", config.shard_loop_count), format_loop_cpus_line(config.loop_cpus),
       config.uses_realtime_threads, config.slow_server_ms, format_toml_addresses(config.peer_addresses),
       format_toml_string(config.cluster_id), map.server_count, map.shard_count, map.failure_tolerance,
-      map.lease_duration / 1ms, map.name_hash_seed, format_racks_line(map), format_store_table(config.store),
-      format_toml_credentials(config.credentials));
+      map.lease_duration / 1ms, map.name_hash_seed, map.get_versions().active_version, format_racks_line(map),
+      format_store_table(config.store), format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 

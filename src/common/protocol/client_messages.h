@@ -30,15 +30,21 @@ inline constexpr std::size_t max_process_text_bytes = 64;
 /// Real ids are odd.
 inline constexpr DataDirectoryId hidden_data_directory{2};
 
-/// The first message of a connection.
+/// The first message of a connection. It never changes, nor do Welcome and ConnectionLimitNotice.
 struct Hello {
-  std::uint32_t version = 0;
+  std::uint32_t version = 0;  ///< Of the client's messages, until SelectVersion.
   ClientId client{};
   ClientProcess process;
   NamespaceEpoch required_epoch{};  ///< Unless it is zero, no call runs in another epoch.
   /// The id in the data directory's identity.toml, or zero. It proves that the client can access all
   /// contents.
   DataDirectoryId data_directory{};
+  std::uint32_t max_version = 0;  ///< The client's latest version, if that is later than `version`.
+};
+
+/// The client's following messages have `version`, which is at most that of Welcome.
+struct SelectVersion {
+  std::uint32_t version = 0;
 };
 
 /// A lookup in the directory that the previous lookup of a ReadCall has found.
@@ -156,6 +162,7 @@ struct StatusResult {
   std::vector<CounterValue> counters;
   Membership membership;  ///< As in ClusterMap: version 0 may have no servers.
   std::string build_version;
+  std::uint32_t protocol_version = 0;  ///< The latest of the build.
   StorageStatus storage;
   std::vector<ServerId> detoured_servers;   ///< Those that this server reaches only through others.
   std::vector<std::string> store_warnings;  ///< Only from the leader of the root's shard.
@@ -234,12 +241,13 @@ struct ReleaseName {
 struct Receipt {};
 
 using ClientMessage = std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye, ResultRelease,
-                                   ReleaseName, Receipt>;
+                                   ReleaseName, Receipt, SelectVersion>;
 
 struct Welcome {
   std::uint64_t name_hash_seed = 0;
   Duration lease_duration{};
   std::uint32_t request_epoch = 0;
+  std::uint32_t version = first_negotiated_version;  ///< Of the server's following messages.
 };
 
 enum class RejectionCause : std::uint8_t {

@@ -48,7 +48,9 @@ const ShardPlacement& get_leading_placement(const Membership& membership) {
 
 Membership ClusterMap::get_membership() const {
   if (!membership.servers.empty()) return membership;
-  return make_initial_membership(std::vector<std::string>(server_count), failure_tolerance);
+  Membership initial = make_initial_membership(std::vector<std::string>(server_count), failure_tolerance);
+  initial.versions = membership.versions;
+  return initial;
 }
 
 void ClusterMap::set_membership(Membership new_membership) {

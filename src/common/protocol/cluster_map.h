@@ -26,6 +26,7 @@ struct ClusterMap {
   Membership membership;
 
   [[nodiscard]] Membership get_membership() const;
+  [[nodiscard]] const ClusterVersions& get_versions() const { return membership.versions.value; }
   /// Also updates server_count and failure_tolerance.
   void set_membership(Membership new_membership);
   /// Returns the Raft group, after those of the shards, that commits the versions of the membership.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 namespace fieldlock {
 namespace {
@@ -88,6 +89,18 @@ std::expected<Membership, std::string> add_revocations(Membership membership,
   return membership;
 }
 
+std::expected<Membership, std::string> raise_versions(Membership membership, const ClusterVersions& next) {
+  const ClusterVersions current = std::exchange(membership.versions.value, next);
+  if (next.server_version < current.server_version || next.active_version < current.active_version ||
+      next.min_client_version < current.min_client_version)
+    return std::unexpected("the versions of a cluster cannot decrease");
+  if (next.server_version > protocol_version || next.active_version > current.server_version ||
+      next.min_client_version > next.active_version)
+    return std::unexpected("the servers must have a version before it is active, or required of clients");
+  ++membership.version;
+  return membership;
+}
+
 }  // namespace
 
 bool ShardPlacement::contains(ServerId server) const {
@@ -131,12 +144,11 @@ Membership make_initial_membership(const std::vector<std::string>& racks, std::u
 }
 
 std::expected<Membership, std::string> begin_change(Membership membership, const MembershipChange& change) {
-  // A revocation repeats the configuration of every group, so it is safe in each phase.
-  const bool is_revocation = !change.revoked_certificates.empty();
   if (change.base_version != membership.version ||
-      (!is_revocation && membership.phase > MembershipPhase::learning))
+      (!change.keeps_servers() && membership.phase > MembershipPhase::learning))
     return std::unexpected("another change of membership is in progress");
-  if (is_revocation) return add_revocations(std::move(membership), change.revoked_certificates);
+  if (change.versions) return raise_versions(std::move(membership), *change.versions);
+  if (change.keeps_servers()) return add_revocations(std::move(membership), change.revoked_certificates);
   if (auto valid = validate_servers(membership, change); !valid) return std::unexpected(valid.error());
   update_target_servers(membership, change);
   const auto server_count = static_cast<std::uint32_t>(membership.target.servers.size());

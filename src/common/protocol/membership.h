@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <expected>
 #include <optional>
@@ -8,6 +9,8 @@
 
 #include "common/base/ids.h"
 #include "common/base/principal.h"
+#include "common/base/versioned.h"
+#include "common/protocol/version.h"
 
 namespace fieldlock {
 
@@ -53,6 +56,7 @@ struct Membership {
   ShardPlacement placement;
   ShardPlacement target;
   std::vector<CertificateSerial> revoked_certificates;  ///< Sorted.
+  Versioned<5, ClusterVersions> versions;
 
   /// Returns whether every id is in range and both placements are possible.
   [[nodiscard]] bool is_valid() const;
@@ -65,6 +69,10 @@ struct Membership {
   bool operator==(const Membership&) const = default;
 };
 
+/// The versions of a stored Membership, the current one first. Every build must be able to read a later
+/// build's ClusterVersions, so they do not follow protocol_version.
+inline constexpr std::array<std::uint32_t, 2> stored_membership_versions{5, 4};
+
 /// An operator's request. It applies to the target of `base_version`, and to no other version.
 struct MembershipChange {
   std::uint64_t base_version = 0;
@@ -76,6 +84,10 @@ struct MembershipChange {
   std::optional<std::uint32_t> failure_tolerance;  ///< Default: the most that the target allows.
   /// If not empty, the change does nothing else, and takes one version in the current phase.
   std::vector<CertificateSerial> revoked_certificates;
+  std::optional<ClusterVersions> versions;  ///< Likewise.
+
+  /// Such a change repeats the configuration of every group, so it is safe in each phase.
+  [[nodiscard]] bool keeps_servers() const { return !revoked_certificates.empty() || versions; }
 };
 
 /// Returns version 0, with one server for each element of `racks`.

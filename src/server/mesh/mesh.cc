@@ -162,11 +162,16 @@ bool Mesh::receive_frame(ServerId server, std::string_view frame, Path path, con
 
 bool Mesh::dispatch(Peer sender, Decoder& decoder, Path path, const Handler& handler) {
   while (!decoder.is_at_end()) {
-    Channel channel{};
-    if (!decoder.read(channel)) return false;
+    const std::string_view input = decoder.get_remainder();
+    const MessageTag tag{input.front()};
+    if (!tag.is_valid()) return false;
+    // A server with an old disk learns the version here, before the membership.
+    raise_send_version(tag.get_version());
+    decoder = Decoder{input.substr(1), tag.get_version()};
+    const Channel channel = tag.get_channel();
     bool is_valid = false;
     if (has_envelope(channel)) {
-      is_valid = route_message(sender, channel, decoder, handler);
+      is_valid = route_message(sender, tag, decoder, handler);
     } else if (channel == Channel::relay) {
       is_valid = path != Path::relayed && receive_relay_message(sender.server, decoder, handler);
     } else {

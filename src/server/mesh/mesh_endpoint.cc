@@ -11,7 +11,7 @@
 namespace fieldlock {
 namespace {
 
-/// Follows the channel of a message. Its size is fixed, because it is completed after the body is encoded.
+/// Follows the tag of a message. Its size is fixed, because it is completed after the body is encoded.
 struct Envelope {
   LoopId source;
   boost::endian::little_uint16_buf_t address;
@@ -19,7 +19,7 @@ struct Envelope {
 };
 
 struct MessageHeader {
-  Channel channel;
+  MessageTag tag;
   Envelope envelope;
 };
 static_assert(sizeof(MessageHeader) == 8);
@@ -91,10 +91,11 @@ LoopId MeshEndpoint::resolve_address(std::uint16_t address) const {
   return shared_->layout.get_shard_loop(static_cast<ShardId>(address - first_shard_address));
 }
 
-std::string& MeshEndpoint::begin_message(ServerId server, std::uint16_t address, Channel channel,
+std::string& MeshEndpoint::begin_message(ServerId server, std::uint16_t address, MessageTag tag,
                                          Duration max_delay) {
+  const Channel channel = tag.get_channel();
   MessageHeader header{};
-  header.channel = channel;
+  header.tag = tag;
   header.envelope.source = self_.loop;
   header.envelope.address = address;
   if (server == self_.server) {
@@ -115,7 +116,7 @@ std::string& MeshEndpoint::begin_message(ServerId server, std::uint16_t address,
   if (has_envelope(channel)) {
     append_header(outbox, header);
   } else {
-    outbox.push_back(static_cast<char>(channel));
+    outbox.push_back(tag.get_byte());
   }
   return outbox;
 }
@@ -139,7 +140,7 @@ void MeshEndpoint::post(LoopId loop, Action action) {
   batch.actions.push_back(std::move(action));
 }
 
-bool MeshEndpoint::route_message(Peer sender, Channel channel, Decoder& decoder, const Handler& handler) {
+bool MeshEndpoint::route_message(Peer sender, MessageTag tag, Decoder& decoder, const Handler& handler) {
   const std::string_view input = decoder.get_remainder();
   if (input.size() < sizeof(Envelope)) return false;
   const auto envelope = read_header<Envelope>(input.begin());
@@ -150,7 +151,7 @@ bool MeshEndpoint::route_message(Peer sender, Channel channel, Decoder& decoder,
   sender.loop = envelope.source;
   const auto forward_to = [&](Batch& batch) {
     begin_record(batch.records, RecordKind::received_message, sender.server,
-                 std::to_underlying(sender.incarnation), {channel, envelope});
+                 std::to_underlying(sender.incarnation), {tag, envelope});
     batch.records.append(body);
   };
   const LoopId loop = resolve_address(envelope.address.value());
@@ -163,8 +164,8 @@ bool MeshEndpoint::route_message(Peer sender, Channel channel, Decoder& decoder,
       forward_to(outgoing_batches_[std::to_underlying(loop)]);
     return true;
   }
-  Decoder body_decoder{body};
-  return handler(sender, channel, body_decoder) && body_decoder.is_at_end();
+  Decoder body_decoder{body, tag.get_version()};
+  return handler(sender, tag.get_channel(), body_decoder) && body_decoder.is_at_end();
 }
 
 bool MeshEndpoint::deliver_local(const Handler& handler) {
@@ -184,7 +185,7 @@ void MeshEndpoint::deliver_batch(Batch& batch, const Handler& handler) {
   for (std::string_view records = batch.records; !records.empty();) {
     const auto header = read_header<RecordHeader>(records.begin());
     const ServerId server{header.server.value()};
-    const auto& [channel, envelope] = header.message;
+    const auto& [tag, envelope] = header.message;
     const std::string_view record = records.substr(0, sizeof(header) + envelope.body_bytes.value());
     records.remove_prefix(record.size());
     if (header.kind == RecordKind::action) {
@@ -194,9 +195,10 @@ void MeshEndpoint::deliver_batch(Batch& batch, const Handler& handler) {
           .prepare_outbox(server, Duration{header.argument.value()})
           .append(record.substr(sizeof(header) - sizeof(MessageHeader)));
     } else {
-      Decoder decoder{record.substr(sizeof(header))};
+      Decoder decoder{record.substr(sizeof(header)), tag.get_version()};
       // A malformed message of another server is dropped.
-      check(handler({server, Incarnation{header.argument.value()}, envelope.source}, channel, decoder) ||
+      check(handler({server, Incarnation{header.argument.value()}, envelope.source}, tag.get_channel(),
+                    decoder) ||
                 server != self_.server,
             "a server's messages to itself are well-formed");
     }

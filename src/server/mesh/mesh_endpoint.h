@@ -12,6 +12,7 @@
 #include "common/base/codec.h"
 #include "common/base/scheduler.h"
 #include "common/protocol/degradation.h"
+#include "common/protocol/version.h"
 #include "server/mesh/endpoint.h"
 #include "server/mesh/round_clock.h"
 
@@ -29,6 +30,31 @@ enum class Channel : std::uint8_t {
   inspection,     ///< InspectionMessage
   relay,          ///< RelayMessage, which the mesh handles itself
   last = relay,
+};
+
+/// The first byte of a message: its channel, and its version modulo 16.
+class MessageTag {
+ public:
+  MessageTag() = default;
+  explicit MessageTag(char byte) : bits_(static_cast<std::uint8_t>(byte)) {}
+  MessageTag(Channel channel, std::uint32_t version)
+      : bits_(static_cast<std::uint8_t>(std::to_underlying(channel) +
+                                        (field_modulus * (version - first_negotiated_version)))) {}
+
+  [[nodiscard]] char get_byte() const { return static_cast<char>(bits_); }
+  [[nodiscard]] Channel get_channel() const { return static_cast<Channel>(bits_ % field_modulus); }
+  [[nodiscard]] std::uint32_t get_version() const {
+    return protocol_version -
+           ((protocol_version - first_negotiated_version - (bits_ / field_modulus)) % field_modulus);
+  }
+  [[nodiscard]] bool is_valid() const {
+    return get_channel() <= Channel::last &&
+           get_version() - previous_protocol_version <= protocol_version - previous_protocol_version;
+  }
+
+ private:
+  static constexpr std::uint32_t field_modulus = 16;
+  std::uint8_t bits_;
 };
 
 /// Whether a message justifies a frame by itself.
@@ -73,9 +99,10 @@ class MeshEndpoint {
       if (channel == Channel::shard_request || channel == Channel::issuer)
         address = first_shard_address + std::to_underlying(message.shard);
     }
-    std::string& buffer = begin_message(destination.server, address, channel, max_delay);
+    const std::uint32_t version = shared_->send_version.load(std::memory_order_relaxed);
+    std::string& buffer = begin_message(destination.server, address, {channel, version}, max_delay);
     const std::size_t body_offset = buffer.size();
-    append_encoded(buffer, message);
+    append_encoded(buffer, message, version);
     if (has_envelope(channel) || destination.server == self_.server) end_message(buffer, body_offset);
   }
 
@@ -147,6 +174,10 @@ class MeshEndpoint {
   [[nodiscard]] bool is_mute() const { return shared_->is_mute.load(); }
   void set_mute(bool is_mute) { shared_->is_mute.store(is_mute); }
 
+  /// Applies ClusterVersions::server_version. Only the peer loop may call it.
+  void raise_send_version(std::uint32_t version) {
+    if (version > shared_->send_version.load(std::memory_order_relaxed)) shared_->send_version = version;
+  }
   /// Returns the most revoked certificates that the sender of any frame knew of. Revocations are permanent.
   [[nodiscard]] std::size_t get_peer_revocation_count() const { return shared_->peer_revocation_count; }
 
@@ -203,6 +234,7 @@ class MeshEndpoint {
     Published<bool> is_mute{};
     std::atomic<std::size_t> peer_revocation_count = 0;
     std::atomic<std::uint32_t> request_epoch = 0;
+    std::atomic<std::uint32_t> send_version = previous_protocol_version;
     Published<TimePoint> epoch_confirmation_time{TimePoint::min()};  ///< Any loop may write it.
     Published<TimePoint> epoch_adoption_time{TimePoint::min()};  ///< Of the latest frame with a higher epoch.
   };
@@ -229,11 +261,11 @@ class MeshEndpoint {
     return shared_->links.at(std::to_underlying(server));
   }
   [[nodiscard]] LoopId resolve_address(std::uint16_t address) const;
-  std::string& begin_message(ServerId server, std::uint16_t address, Channel channel, Duration max_delay);
+  std::string& begin_message(ServerId server, std::uint16_t address, MessageTag tag, Duration max_delay);
   void end_message(std::string& buffer, std::size_t body_offset);
   /// Reads the envelope and the body of a message in a frame, and handles it or passes it to its loop.
   /// Returns false if it is malformed.
-  bool route_message(Peer sender, Channel channel, Decoder& decoder, const Handler& handler);
+  bool route_message(Peer sender, MessageTag tag, Decoder& decoder, const Handler& handler);
   /// Returns the server's delay, given the member that has the delay of each loop.
   [[nodiscard]] Duration combine_loop_delays(Published<Duration> MeshEndpoint::* loop_delay) const;
   void deliver_batch(Batch& batch, const Handler& handler);

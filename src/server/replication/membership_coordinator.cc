@@ -31,8 +31,8 @@ void MembershipCoordinator::request_change(ShardReplica& replica, const Membersh
   if (!membership) return;
   const std::optional<TimePoint> settled_time = leadership_.settled_time;
   propose_membership(replica, std::move(*membership));
-  // A revocation repeats the configuration of every group, so the wait of the current phase continues.
-  if (!change.revoked_certificates.empty()) leadership_.settled_time = settled_time;
+  // The wait of the current phase continues.
+  if (change.keeps_servers()) leadership_.settled_time = settled_time;
 }
 
 void MembershipCoordinator::load_membership(const ShardReplica& replica) {
@@ -51,7 +51,10 @@ void MembershipCoordinator::load_membership(const ShardReplica& replica) {
 
 // The log is behind this server's membership only if declaring servers lost has dropped committed entries.
 void MembershipCoordinator::finish_loading(const std::optional<std::string>& value) {
-  const std::optional<Membership> stored = value ? decode<Membership>(*value) : std::nullopt;
+  std::optional<Membership> stored;
+  for (const std::uint32_t version : stored_membership_versions) {
+    if (value && !stored) stored = decode<Membership>(*value, version);
+  }
   check(!value || (stored && stored->is_valid()), "the stored membership is valid");
   const ClusterMap& cluster_map = context_.cluster_map;
   leadership_.latest =
@@ -66,7 +69,7 @@ bool MembershipCoordinator::can_propose(const ShardReplica& replica) const {
 
 void MembershipCoordinator::propose_membership(ShardReplica& replica, Membership membership) {
   context_.counters.record("membership.proposed");
-  const std::string value = encode(membership);
+  const std::string value = encode(membership, stored_membership_versions.front());
   ChangeBatchBuilder builder;
   builder.add({ChangeKind::put, membership_key, value});
   replica.propose(builder.finish());

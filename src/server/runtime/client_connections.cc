@@ -16,7 +16,9 @@ bool starts_administrative_call(std::string_view first_frame) {
   Decoder decoder{first_frame};
   ClientMessage hello;
   ClientMessage message;
-  if (!decoder.read(hello) || !decoder.read(message) || !std::holds_alternative<Call>(message)) return false;
+  if (!decoder.read(hello) || !std::holds_alternative<Hello>(hello)) return false;
+  decoder.set_version(std::get<Hello>(hello).version);
+  if (!decoder.read(message) || !std::holds_alternative<Call>(message)) return false;
   const CallBody& body = std::get<Call>(message).body;
   return std::holds_alternative<StatusCall>(body) || std::holds_alternative<DeclareLostCall>(body) ||
          std::holds_alternative<ChangeMembershipCall>(body) || std::holds_alternative<InspectCall>(body) ||

@@ -23,6 +23,8 @@ OrError<StoredMap> reconcile_membership_files(StoredMap stored_map, const Server
   // A damaged copy is replaced, unless it is the only one.
   if (!copy && map.membership.version == 0) return std::unexpected(copy.error());
   if (copy && copy->membership.version > map.membership.version) map = *copy;
+  if (auto checked = check_cluster_versions(map.get_versions()); !checked)
+    return std::unexpected(checked.error());
   if (map.membership.version == 0) return stored_map;
   for (const std::filesystem::path& directory : {stored_map.server_directory, stored_map.data_directory}) {
     if (read_current_map(directory, config) == map && !lacks_cluster_id(directory, config)) continue;
@@ -64,6 +66,7 @@ void MembershipWriter::write_membership(const Membership& membership, Action on_
       if (!written && (errno == ENOSPC || errno == EDQUOT))
         throw std::system_error{errno, std::generic_category(), "cannot write the membership file"};
     });
+    if (written) written = check_cluster_versions(membership.versions.value);
     if (!written) {
       log_warning(written.error() + "; exiting");
       std::_Exit(EXIT_FAILURE);

@@ -43,6 +43,7 @@ class SessionServer::Components {
     Decoder decoder{frame};
     for (bool is_open = session.client || check_version(session, frame); is_open && !decoder.is_at_end();) {
       ClientMessage message;
+      decoder.set_version(session.receive_version);
       if (!decoder.read(message)) {
         is_open = reject(session, "the frame is malformed");
       } else if (session.client.has_value() == std::holds_alternative<Hello>(message)) {
@@ -68,6 +69,7 @@ class SessionServer::Components {
 
   void handle_membership_change() {
     reject_revoked_sessions();
+    reject_outdated_sessions();
     // An idle session gets no lease update, and its server may be removed next.
     std::vector<ConnectionId> connections;
     for (const auto& [connection, session] : sessions_.get_all()) {
@@ -98,6 +100,18 @@ class SessionServer::Components {
       reject_revoked(*sessions_.find(connection));
   }
 
+  void reject_outdated_sessions() {
+    std::vector<std::pair<ConnectionId, std::string>> rejections;
+    for (const auto& [connection, session] : sessions_.get_all()) {
+      if (!session.client || session.is_closed) continue;
+      if (auto version = negotiate_version(context_.cluster_map.get_versions(), session.max_version);
+          !version)
+        rejections.emplace_back(connection, std::move(version.error()));
+    }
+    for (auto& [connection, reason] : rejections)
+      reject(*sessions_.find(connection), std::move(reason), RejectionCause::version);
+  }
+
   // These return whether the session is still open. If it is not, it may have been destroyed.
 
   bool reject(Session& session, std::string reason, RejectionCause cause = RejectionCause::bad_message) {
@@ -114,7 +128,7 @@ class SessionServer::Components {
     std::size_t message_index = 0;
     std::uint32_t version = 0;
     if (!decoder.read(message_index) || message_index != 0 || !decoder.read(version)) return true;
-    auto supported = check_protocol_version(version);
+    auto supported = check_initial_version(context_.cluster_map.get_versions(), version);
     return supported || reject(session, std::move(supported.error()), RejectionCause::version);
   }
 
@@ -127,6 +141,11 @@ class SessionServer::Components {
   bool handle_message(Session& session, const Hello& hello) {
     if (sessions_.is_revoked(session)) return reject_revoked(session);
     if (hello.client == ClientId{}) return reject(session, "the client id must not be 0");
+    session.receive_version = hello.version;
+    session.max_version = std::max(hello.version, hello.max_version);
+    auto version = negotiate_version(context_.cluster_map.get_versions(), session.max_version);
+    if (!version) return reject(session, std::move(version.error()), RejectionCause::version);
+    session.send_version = *version;
     session.claimed_client = hello.client;
     session.required_epoch = hello.required_epoch;
     session.claimed_data_directory = hello.data_directory;
@@ -135,7 +154,20 @@ class SessionServer::Components {
       return reject(session, std::move(*refusal), RejectionCause::evicted);
     writers_.add_session(session);
     sessions_.send(session, Welcome{context_.cluster_map.name_hash_seed, context_.cluster_map.lease_duration,
-                                    context_.mesh.get_recent_request_epoch()});
+                                    context_.mesh.get_recent_request_epoch(), *version});
+    return true;
+  }
+
+  bool handle_message(Session& session, const SelectVersion& selection) {
+    if (selection.version < session.receive_version)
+      return reject(session, "the version of a connection cannot decrease");
+    if (selection.version > session.send_version) {
+      return reject(session,
+                    fmt::format("the call needs protocol version {}, and the connection has {}",
+                                selection.version, session.send_version),
+                    RejectionCause::version);
+    }
+    session.receive_version = selection.version;
     return true;
   }
 

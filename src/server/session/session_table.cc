@@ -101,7 +101,7 @@ void SessionTable::close_connection(Session& session) {
 
 void SessionTable::append_message(Session& session, const ServerMessage& message) {
   if (session.outbox.size() >= max_outbox_bytes) send_frame(session);
-  append_encoded(session.outbox, message);
+  append_encoded(session.outbox, message, session.send_version);
 }
 
 void SessionTable::append_revoke(Session& session) {

@@ -21,6 +21,9 @@ struct Session : LeasedClient {
   Principal principal;
   ClientId claimed_client{};       ///< From Hello.
   std::optional<ClientId> client;  ///< From bind_client_id; absent before Hello.
+  std::uint32_t receive_version = first_negotiated_version;
+  std::uint32_t send_version = first_negotiated_version;  ///< The negotiated one.
+  std::uint32_t max_version = first_negotiated_version;   ///< The client's latest.
   ClientProcess process;
   NamespaceEpoch required_epoch{};
   DataDirectoryId claimed_data_directory{};  ///< From Hello, and not verified.

@@ -123,9 +123,9 @@ TEST_F(PeerLinksTest, NamesTheEndThatMustBeUpgraded) {
   const auto check_version = [&](std::uint32_t version) {
     return check_peer_hello(fmt::format("protocol_version {}, a", version), "protocol_version 1, a");
   };
-  EXPECT_TRUE(check_version(max_protocol_version).has_value());
-  EXPECT_TRUE(check_version(max_protocol_version + 1).error().ends_with("upgrade the server"));
-  EXPECT_TRUE(check_version(min_protocol_version - 1).error().ends_with("upgrade the other end"));
+  EXPECT_TRUE(check_version(protocol_version + 1).has_value());
+  EXPECT_TRUE(check_version(protocol_version + 2).error().ends_with("upgrade the server"));
+  EXPECT_TRUE(check_version(previous_protocol_version - 1).error().ends_with("upgrade the other end"));
 }
 
 TEST_F(PeerLinksTest, RefusesOtherSettings) {

@@ -54,6 +54,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
         maintenance({context, replicator, store, authorities, loops.front().get_router(),
                      hosts.front().object_store}) {
     mesh.set_revocation_count(options.cluster_map.membership.revoked_certificates.size());
+    mesh.raise_send_version(options.cluster_map.get_versions().server_version);
   }
 
   std::deque<ServerLoop> create_loops(std::span<const LoopHost> hosts) {
@@ -122,6 +123,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
   void on_membership_learned(const Membership& membership) override {
     options.cluster_map.set_membership(membership);
     mesh.set_revocation_count(membership.revoked_certificates.size());
+    mesh.raise_send_version(membership.versions.value.server_version);
     loops.front().get_sessions().handle_membership_change();
     for (std::size_t index = 1; index < loops.size(); ++index) {
       mesh.post(static_cast<LoopId>(index), [this, index, membership] {
@@ -139,7 +141,8 @@ class Node::Components : public LeadershipListener, public Administration, priva
                         .shard_count = cluster_map.shard_count,
                         .awaited_servers = replicator.get_awaited_servers(),
                         .membership = cluster_map.membership,
-                        .build_version = options.build_version};
+                        .build_version = options.build_version,
+                        .protocol_version = protocol_version};
     const DiskState disk_state = store.get_disk_space().state;
     status.storage = {.is_disk_low = disk_state != DiskState::normal,
                       .is_disk_full = disk_state == DiskState::full,
