@@ -65,6 +65,7 @@ class ScriptedServer {
                      [&](const Goodbye&) { ++goodbye_count; },
                      [](const ReleaseName&) {},
                      [](const Receipt&) {},
+                     [](const SelectVersion&) {},
                  },
                  message);
     }

@@ -28,7 +28,6 @@ class Schema {
     return text;
   }
 
- private:
   template <class Value>
   static std::string get_type_name() {
     std::string name = boost::core::demangle(typeid(Value).name());
@@ -37,6 +36,7 @@ class Schema {
     return name;
   }
 
+ private:
   /// Returns nothing for a field that the version lacks.
   template <class Value>
   std::string describe_type() {

@@ -15,6 +15,7 @@
 #include "server/maintenance/maintenance_messages.h"
 #include "server/mesh/detour_frame.h"
 #include "server/mesh/relay_messages.h"
+#include "server/namespace/collection_rows.h"
 #include "server/namespace/extent_rows.h"
 #include "server/namespace/rows.h"
 #include "server/replication/replication_messages.h"
@@ -23,15 +24,28 @@ namespace fieldlock {
 namespace {
 
 template <class... Requests>
+void add_results(Schema& schema, std::type_identity<std::variant<Requests...>> type);
+
+template <class Request>
+void add_result(Schema& schema) {
+  if constexpr (std::same_as<Request, ImageRequest>) {
+    add_results(schema, std::type_identity<decltype(ImageRequest::query)>{});
+  } else {
+    schema.add_types<typename Request::Result>(Schema::get_type_name<Request>() + "::Result");
+  }
+}
+
+template <class... Requests>
 void add_results(Schema& schema, std::type_identity<std::variant<Requests...>> /*type*/) {
-  schema.add_types<typename Requests::Result...>("maintenance results");
+  (add_result<Requests>(schema), ...);
 }
 
 /// These are encoded without a version.
 void add_unversioned_types(Schema& schema) {
   schema.add_types<Hello, Welcome, Rejection, DetourFrame, ClusterVersions>("connection set-up");
   schema.add_types<InodeRow, LinkRow, StoredRemoval, ExplicitHold, PartRow, DirectoryRow, PreparedRow,
-                   EntryRow, ResultRow, Layout, NamespaceIdentity, MapState, ChunkRow, ObjectRow>("rows");
+                   EntryRow, ResultRow, Layout, NamespaceIdentity, MapState, ChunkRow, ObjectRow, NamelessRow,
+                   DeadBaseRow, Pin, Lineage, SweepRow, TokenRow>("rows");
 }
 
 std::string format_schema(std::uint32_t version) {
