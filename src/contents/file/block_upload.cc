@@ -9,8 +9,6 @@ namespace fieldlock::contents {
 namespace {
 
 constexpr unsigned max_no_space_count = 5;
-/// A denial is no outage, but a stepped clock or a replaced key may be repaired.
-constexpr Duration max_denial_duration = 60s;
 
 }  // namespace
 
@@ -31,7 +29,6 @@ std::vector<Block> make_blocks(const std::vector<WriteBuffer::EncodedUnit>& unit
 
 Task<FileResult<PublishedBlock>> upload_block(FileContext& context, UploadTarget& target, Block block) {
   unsigned no_space_count = 0;
-  std::optional<TimePoint> denial_start;
   for (unsigned failure_count = 1;; ++failure_count) {
     const ObjectId object{context.epoch, target.generation, target.publication, target.next_block_index++};
     PutRequest request{make_object_name(target.inode, object), block.parts};
@@ -59,13 +56,7 @@ Task<FileResult<PublishedBlock>> upload_block(FileContext& context, UploadTarget
     context.report_failure(error.message);
     if (error.kind == StoreErrorKind::no_space && ++no_space_count == max_no_space_count)
       co_return make_file_error(ENOSPC, error.message);
-    if (error.kind != StoreErrorKind::denied) {
-      denial_start.reset();
-    } else if (!denial_start) {
-      denial_start = context.scheduler.get_time();
-    } else if (context.scheduler.get_time() >= *denial_start + max_denial_duration) {
-      co_return make_file_error(EIO, error.message);
-    }
+    // A denial waits too, because a wrong clock or key can be repaired.
     co_await context.back_off(failure_count);
   }
 }

@@ -25,8 +25,8 @@ struct UploadTarget {
   std::uint64_t next_block_index = 0;  ///< Each attempt takes a new name.
 };
 
-/// Yields once the block is durable. It waits out outages, and fails if the store is full or keeps denying
-/// the PUT, or if the write lock has ended.
+/// Yields once the block is durable. It waits out outages and denials, and fails if the store is full or the
+/// write lock has ended.
 Task<FileResult<PublishedBlock>> upload_block(FileContext& context, UploadTarget& target, Block block);
 
 /// For a refusal of a publication. Only a lack of space keeps its errno.

@@ -391,6 +391,22 @@ TEST(FileScenarioTest, ARecallDuringALongOutageOfTheStoreLosesNothing) {
   }
 }
 
+TEST(FileScenarioTest, ADeniedUploadWaitsUntilTheStoreAcceptsIt) {
+  std::string warning;
+  FileScenario scenario{1, {.on_warning = [&](const std::string& message) { warning = message; }}};
+  const OpenFile writer = scenario.create();
+  // Each signature has expired by the time of its check.
+  Duration store_time{};
+  scenario.bucket.get_time_ns = [&] { return (store_time += 1h).count(); };
+  scenario.world.schedule(200s, [&] { scenario.bucket.get_time_ns = [&] { return store_time.count(); }; });
+  const Duration start_time = scenario.world.get_time();
+  EXPECT_TRUE(scenario.call(writer, &OpenFile::write, 0, make_bytes(100'000)));
+  EXPECT_TRUE(scenario.call(writer, &OpenFile::close));
+  EXPECT_GE(scenario.world.get_time() - start_time, 200s);
+  EXPECT_THAT(warning, HasSubstr("refused the signature"));
+  EXPECT_EQ(scenario.read_published(writer.inode), make_bytes(100'000));
+}
+
 TEST(FileScenarioTest, AFullStoreFailsTheFlushAndKeepsThePublishedBytes) {
   FileScenario scenario;
   const OpenFile writer = scenario.create_with("old");
