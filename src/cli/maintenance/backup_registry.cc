@@ -189,34 +189,39 @@ Task<OrError<>> BackupRegistry::remove_dependent(BackupId backup, std::string de
   co_return describe_failure(co_await store_.delete_object(make_dependent_marker_name(backup, dependent)));
 }
 
-Task<OrError<>> BackupRegistry::check_restorable(InheritedEpoch source) {
+Task<OrError<std::string>> BackupRegistry::find_restore_refusal(InheritedEpoch source) {
+  const std::string id = format_id(source.backup);
   const StoreResult<EpochMarkers> markers = co_await list_markers(store_, source.epoch);
   if (!markers) co_return std::unexpected(markers.error().message);
-  if (markers->release_names.contains(source.backup))
-    co_return make_failure("backup {} is being released, so its contents may be gone",
-                           format_id(source.backup));
+  if (const auto release = markers->release_names.find(source.backup);
+      release != markers->release_names.end())
+    co_return fmt::format("backup {} is being released, so its contents may be gone (marker {})", id,
+                          release->second);
   // A listing is not atomic, and a release deletes the backup's marker before its own.
   const StoreResult<std::string> marker =
       co_await store_.get_object({.name = make_backup_marker_name(source.epoch, source.backup)});
-  if (marker) co_return {};
+  if (marker) co_return std::string{};
   if (marker.error().kind != StoreErrorKind::not_found) co_return std::unexpected(marker.error().message);
-  co_return make_failure(
+  co_return fmt::format(
       "the content store has no marker of backup {}. Either the backup was released, or this cluster has "
       "another store than the backup's",
-      format_id(source.backup));
+      id);
 }
 
 Task<OrError<>> BackupRegistry::register_restore(NamespaceEpoch cluster, Lineage lineage) {
   if (lineage.empty()) co_return {};
   // The first check spares a wrong store any marker.
-  OrError<> result = co_await check_restorable(lineage.back());
-  if (!result) co_return result;
-  result = co_await add_dependent(lineage, name_dependent(cluster));
-  if (result) result = co_await check_restorable(lineage.back());
-  if (result) co_return result;
+  OrError<std::string> refusal = co_await find_restore_refusal(lineage.back());
+  if (!refusal) co_return std::unexpected(refusal.error());
+  if (!refusal->empty()) co_return std::unexpected(*refusal);
+  // After a failure of the store the markers stay, because the restore will be repeated.
+  if (OrError<> added = co_await add_dependent(lineage, name_dependent(cluster)); !added) co_return added;
+  refusal = co_await find_restore_refusal(lineage.back());
+  if (!refusal) co_return std::unexpected(refusal.error());
+  if (refusal->empty()) co_return {};
   for (const InheritedEpoch& inherited : lineage)
     std::ignore = co_await remove_dependent(inherited.backup, name_dependent(cluster));
-  co_return result;
+  co_return std::unexpected(*refusal);
 }
 
 }  // namespace fieldlock

@@ -60,7 +60,8 @@ class BackupRegistry {
   Task<OrError<>> check_no_dependents(BackupId backup);
   /// Deletes the markers that remain of a backup without pins.
   Task<OrError<>> delete_markers(BackupId backup, NamespaceEpoch epoch);
-  Task<OrError<>> check_restorable(InheritedEpoch source);
+  /// Returns why the backup of `source` cannot be restored, or an empty string. An error is one of the store.
+  Task<OrError<std::string>> find_restore_refusal(InheritedEpoch source);
 
   MaintenanceSession& session_;
   RemoteStore store_;

@@ -210,6 +210,25 @@ TEST_F(SharedStoreTest, AnInterruptedRestoreContinuesUnderOneEpoch) {
   EXPECT_THAT(source.list_backups().at(0).dependents, testing::ElementsAre(name_dependent(clone.epoch)));
 }
 
+TEST_F(SharedStoreTest, ARestoreStaysADependentAfterAFailureOfTheStore) {
+  const StoreCluster::Backup backup = source.take_backup();
+  StoreCluster clone{2, bucket, get_options()};
+  bucket.on_request = [&](const StoreRequest& request) {
+    if (const auto* put = std::get_if<PutRequest>(&request);
+        put != nullptr && put->name.contains("dependents/")) {
+      // The outage outlasts the timeout of one request, but not that of a second one.
+      clone.world.schedule(0s, [&] { bucket.faults.is_down = true; });
+      clone.world.schedule(MaintenanceOptions{}.timeout * 3 / 2, [&] { bucket.faults.is_down = false; });
+    }
+  };
+  ASSERT_NE(clone.restore_backup(backup), "");
+  bucket.on_request = nullptr;
+  clone.world.run_for(MaintenanceOptions{}.timeout);
+  EXPECT_THAT(source.release_backup(backup), HasSubstr(name_dependent(clone.epoch)));
+  ASSERT_EQ(clone.restore_backup(backup), "");
+  clone.expect_files();
+}
+
 TEST_F(SharedStoreTest, AnInterruptedReleaseBlocksRestoresAndCanBeRepeated) {
   const StoreCluster::Backup backup = source.take_backup();
   bucket.on_request = [&](const StoreRequest& request) {
