@@ -59,7 +59,8 @@ expect an `ESTALE` where the write now succeeds. The tests and the reproductions
 - A stat beside a truncation had the old size with the new mtime.
 
 A create that loses a race for its name gives `ESTALE`, because the kernel would apply the reply's size to an inode that it may know. The kernel repeats the call once. With four processes on two mounts that create and
-remove one name, 2 of 283 calls lost both races, and failed.
+remove one name, 2 of 283 calls lost both races, and failed. The repeated lookup could return the inode that won the first race, even if its name is gone again. That was rejected:
+the mount cannot tell whether the kernel repeats the call or has already used its repeat, so the program's next `open` could silently get a removed file.
 
 ## libfuse
 
