@@ -15,6 +15,9 @@ namespace {
 /// that is further in the past than this.
 constexpr std::int64_t max_ctime_lag_ns = 2'000'000'000;
 
+/// Covers the delay of a publication, and the difference between two clocks.
+constexpr std::int64_t max_mtime_distance_ns = 60'000'000'000;
+
 bool holds_lease(const MapState& map, ClientId client, std::uint64_t generation) {
   return map.holder == client && map.generation == generation;
 }
@@ -57,6 +60,14 @@ void set_mtime(MutationPlanner& planner, InodeRow::Size& size, std::int64_t mtim
   const std::int64_t time_ns = planner.get_planner().get_time_ns();
   size.mtime_ns = mtime_ns;
   size.ctime_ns = advance_ctime(size.ctime_ns, std::clamp(mtime_ns, time_ns - max_ctime_lag_ns, time_ns));
+}
+
+/// As with utimensat, only the owner may choose an mtime.
+std::int64_t select_mtime(MutationPlanner& planner, const OwnershipGroup& ownership, std::int64_t mtime_ns) {
+  const std::int64_t time_ns = planner.get_planner().get_time_ns();
+  const bool is_recent =
+      mtime_ns >= time_ns - max_mtime_distance_ns && mtime_ns <= time_ns + max_mtime_distance_ns;
+  return is_recent || is_owner_or_root(planner.get_credentials(), ownership) ? mtime_ns : time_ns;
 }
 
 void resize_file(MutationPlanner& planner, LocalInode& inode, MapState& map, std::uint64_t size) {
@@ -145,7 +156,8 @@ Status plan_step(MutationPlanner& planner, LocalInode& inode, MapState& map,
   }
   const bool is_change = publication.new_size || publication.has_ranges();
   if (is_change) ++map.version;
-  if (publication.mtime_ns) set_mtime(planner, inode.row.size, *publication.mtime_ns);
+  if (publication.mtime_ns)
+    set_mtime(planner, inode.row.size, select_mtime(planner, inode.row.ownership, *publication.mtime_ns));
   // The owner may have set the bits after these writes, as `install` does.
   if (publication.clears_privileges ||
       (is_change && planner.get_credentials().uid != inode.row.ownership.uid))

@@ -210,6 +210,29 @@ TEST_F(Publications, AnotherUsersWriteClearsSetuid) {
   EXPECT_EQ(write_as(*admin, true), 06777);
 }
 
+TEST_F(Publications, OnlyTheOwnerChoosesAnMtime) {
+  start_cluster();
+  RawClient& owner = add_client();
+  RawClient& other = add_client();
+  owner.options.credentials = {10, 10};
+  other.options.credentials = {11, 11};
+  const InodeId inode = write_file(owner, "/f", "a");
+  ASSERT_TRUE(execute(owner, Chmod{inode, 0666}));
+  const auto write_as = [&](RawClient& client, std::int64_t mtime_ns) {
+    HeldLease lease = acquire_lease(client, inode);
+    Publication publication = lease.make_write(0, "b", true);
+    publication.mtime_ns = mtime_ns;
+    EXPECT_EQ(send_step(lease, publication), Status::ok);
+    return get_size_group(inode).mtime_ns;
+  };
+  const std::int64_t creation_ns = get_size_group(inode).atime_ns;
+  const std::int64_t old_ns = creation_ns - (1h / 1ns);
+  EXPECT_EQ(write_as(owner, old_ns), old_ns);
+  EXPECT_GE(write_as(other, old_ns), creation_ns);
+  EXPECT_LT(write_as(other, creation_ns + (1h / 1ns)), creation_ns + (1min / 1ns));
+  EXPECT_EQ(write_as(other, creation_ns - 5), creation_ns - 5);
+}
+
 using Packs = ContentCluster;
 
 TEST_F(Packs, AnIdleLeaderWritesAtOnceAndLoadMakesBatches) {
