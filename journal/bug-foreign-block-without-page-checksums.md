@@ -1,6 +1,6 @@
 # Bug: a foreign block in a table without page checksums
 
-State: fixed for a server with replicas, for tables of 0.4.0 and later. The project recorded it with [the verification of such tables](store-damage.md#tables-of-010). `TableDamageTest.WithoutChecksumsABlockWithOtherValuesIsDamage` is its test.
+State: fixed for a server with replicas, for tables of 0.4.0 and later. The project recorded it with [the verification of such tables](store-damage.md#tables-of-010). The tests `TableDamageTest.*ABlockWithOtherValues*` cover it.
 
 A misdirected write puts a data block of another table, with the same size, keys and totals, into a table of 0.1.0 or one whose checksum file is damaged too. Its values are then served until a scrub finds them.
 

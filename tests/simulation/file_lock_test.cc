@@ -132,7 +132,7 @@ TEST_F(FileLockScenario, ALeaseEndsInSlicesAndStaysEndedAtTheNextAuthority) {
     });
   }
   cluster_.clients[0].pause(12s);
-  start_lock(2, {.length = 1});
+  const PendingStatus waiter = start_lock(2, {.length = 1});
   ASSERT_TRUE(cluster_.world.run_until([&] { return authority != nullptr; }, 11s));
   cluster_.world.run_for(50ms);
   authority->crash(false);
@@ -140,6 +140,7 @@ TEST_F(FileLockScenario, ALeaseEndsInSlicesAndStaysEndedAtTheNextAuthority) {
   cluster_.world.run_for(2s);
   EXPECT_EQ(confirm_locks(0), Status::lock_lost);
   EXPECT_EQ(try_lock(1, {.start = 1}), Status::ok);
+  EXPECT_EQ(wait_for_status(waiter), Status::ok);
 }
 
 TEST_F(FileLockScenario, ClosingASessionReleasesItsLocks) {

@@ -171,13 +171,23 @@ TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherEntriesOfItsKeyRangeIsDam
   EXPECT_THAT(read_table(path), HasSubstr("rocksdb.num.entries of 2, expected 3"));
 }
 
-TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherValuesIsDamage) {
+TEST_F(TableDamageTest, WithCorruptChecksumsABlockWithOtherValuesIsDamage) {
   const fs::path path = write_table("old.sst", make_uniform_pairs(100, 'n'));
+  flip_checksum_bits(path, 4);
+  ASSERT_EQ(read_table(path, LostChecksumPolicy::refuse), "");
+
   copy_first_block(write_table("other.sst", make_uniform_pairs(100, 'o')), path);
   flip_checksum_bits(path, 4);
   EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
+}
+
+TEST_F(TableDamageTest, WithoutChecksumsOnlyTheRefusalStopsABlockWithOtherValues) {
+  const fs::path path = write_table("old.sst", make_uniform_pairs(100, 'n'));
+  copy_first_block(write_table("other.sst", make_uniform_pairs(100, 'o')), path);
   delete_page_checksums(path);
   EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
+  // A known issue of the README: a server without replicas accepts the block.
+  EXPECT_EQ(read_table(path, LostChecksumPolicy::recompute), "");
 }
 
 TEST_F(TableDamageTest, ACorruptChecksumFileConfirmsItsTableByItsChecksumsOrByTheirHash) {
