@@ -19,7 +19,8 @@ These were weighed by reading. Only the last was built.
 | Require a signature, with no fallback | A bounded table in the library would then give `EACCES` after each eviction |
 | Signatures in the envelope of calls and results, with the check of the ancestors as the fallback | Chosen. No request changes, an eviction costs only time for a file with one link, and an admin pays one byte for each message |
 
-A single user's handles keep the stricter rule that they had, unless the file is open. Its tests and the history checker's rule for one link stay as they were.
+A single user's handles keep the stricter rule that they had, unless the file is open. Its tests and the history checker's rules stay as they were.
+A history shows no signatures, so the simulator signs that user's handles. `SignedHandleTest` covers the unsigned ones.
 
 ## The key
 

@@ -1,10 +1,34 @@
 #include "simulation/client_process.h"
 
+#include "client/handle_signatures.h"
 #include "common/base/check.h"
 #include "common/base/codec.h"
 #include "common/protocol/cluster_map.h"
+#include "server/session/handle_signer.h"
 
 namespace fieldlock::simulation {
+namespace {
+
+/// Signs the handles of `request`, as if the user had looked them up. A history shows no signatures, so its
+/// checker assumes them. The key is ServerProcess's, and the serial is that of Simulation::add_single_user.
+void sign_handles(const AnyRequest& request, client::HandleSignatures& signatures) {
+  const auto sign_handle = [&](InodeId inode) {
+    if (inode == InodeId{}) return;
+    HandleKey key{std::string(HandleKey::byte_count, '\0')};
+    for (std::size_t index = 0; index < key.bytes.size(); index += sizeof(std::uint64_t))
+      key.bytes[index] = 1;
+    HandleSigner signer;
+    signer.set_key(key);
+    signatures.record_handles({signer.sign_handle(CertificateSerial{2}, inode, /*access_mask=*/0)});
+  };
+  std::visit(
+      [&](const auto& alternative) {
+        if constexpr (requires { alternative.location; }) sign_handle(alternative.location.base);
+      },
+      request);
+}
+
+}  // namespace
 
 ClientProcess::ClientProcess(World& world, Network& network, History& history, std::uint64_t seed,
                              SessionCoreOptions options)
@@ -19,6 +43,7 @@ ClientProcess::ClientProcess(World& world, Network& network, History& history, s
 void ClientProcess::set_single_user(Credentials credentials) {
   single_user_ = std::move(credentials);
   options_.is_single_user = true;
+  options_.handle_signatures = std::make_shared<client::HandleSignatures>();
 }
 
 void ClientProcess::start() {
@@ -57,6 +82,7 @@ void ClientProcess::execute(AnyRequest request, CallOptions options, Continuatio
   if (single_user_) {
     get_world().get_counters().record("client.single_user_call");
     options.credentials = *single_user_;
+    sign_handles(request, *options_.handle_signatures);
   }
   HistoryRecord record{.session = session_, .credentials = options.credentials, .request = request};
   if (!is_read_request(request)) record.resend_id = ++history_.call_count;

@@ -1,13 +1,42 @@
 // Operations that change one inode.
 
 #include "common/base/acl_rules.h"
-#include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "history/path_walk.h"
 #include "history/semantics.h"
 
 namespace fieldlock::history {
 namespace {
+
+// The rules for ACLs and for inheritance are independent of the servers' code, which they check.
+
+struct AccessAclParts {
+  std::uint32_t access_bits = 0;  ///< Of the mode.
+  Acl group_class_entries;        ///< Empty without a mask.
+};
+
+AccessAclParts split_access_acl(const Acl& acl) {
+  const bool has_mask = std::ranges::count(acl, AclTag::mask, &AclEntry::tag) != 0;
+  AccessAclParts parts;
+  for (const AclEntry& entry : acl) {
+    const std::uint32_t permissions = entry.permissions;
+    if (entry.tag == AclTag::owner) {
+      parts.access_bits |= permissions << 6U;
+    } else if (entry.tag == AclTag::other) {
+      parts.access_bits |= permissions;
+    } else if (entry.tag == AclTag::mask || !has_mask) {
+      parts.access_bits |= permissions << 3U;
+    } else {
+      parts.group_class_entries.push_back(entry);
+    }
+  }
+  return parts;
+}
+
+Ownership replace_acls(Model& model, Ownership ownership, FileType type, OwnershipExtension acls) {
+  ownership.acls = std::make_shared<const OwnershipExtension>(std::move(acls));
+  return model.to_ownership(to_group(ownership), type);
+}
 
 bool is_owner(Execution& execution, InodeId inode) {
   return execution.test_ownership(inode, [&](const OwnershipGroup& ownership) {
@@ -64,6 +93,24 @@ bool add_size_delta(Execution& execution, InodeId inode, std::uint64_t new_size)
 }
 
 }  // namespace
+
+Ownership inherit_ownership(Execution& execution, const Ownership& parent, FileType type, std::uint32_t mode,
+                            std::uint32_t umask) {
+  std::uint32_t permitted_bits = ~umask & 0777U;
+  OwnershipExtension acls;
+  if (type != FileType::symlink && parent.acls && !parent.acls->default_acl.empty()) {
+    AccessAclParts parts = split_access_acl(parent.acls->default_acl);
+    permitted_bits = parts.access_bits;
+    acls.group_class_entries = std::move(parts.group_class_entries);
+    if (type == FileType::directory) acls.default_acl = parent.acls->default_acl;
+  }
+  const Credentials& credentials = execution.get_credentials();
+  const std::uint32_t inherited_bit = parent.mode & setgid_bit;
+  return replace_acls(execution.get_model(),
+                      {credentials.uid, inherited_bit != 0 ? parent.gid : credentials.gid,
+                       (mode & (permitted_bits | sticky_bit)) | inherited_bit},
+                      type, std::move(acls));
+}
 
 Range get_size_range(Execution& execution, InodeId inode) {
   if (inode == any_file || execution.get_type(inode) != FileType::file) return {};
@@ -125,16 +172,25 @@ void execute(Execution& execution, const SetAcl& request) {
     return;
   }
   Model& model = execution.get_model();
-  if (*inode == any_file && !acl.empty()) {
-    OwnershipGroup group;
-    store_acl(group, request.kind, acl);
-    model.get_untracked_writes().modes.insert({group.mode, unsigned{group.mode} | sticky_bit});
-  }
-  update_ownership(execution, *inode, [&](const Ownership& old) -> std::optional<Ownership> {
-    OwnershipGroup group = to_group(old);
-    if (change_acl(execution.get_credentials(), type, group, request.kind, acl) != Status::ok)
-      return std::nullopt;
-    return model.to_ownership(group, type);
+  const AccessAclParts parts = split_access_acl(acl);
+  const bool sets_mode = request.kind == AclKind::access && !acl.empty();
+  if (*inode == any_file && sets_mode)
+    model.get_untracked_writes().modes.insert({parts.access_bits, parts.access_bits | sticky_bit});
+  const Credentials& credentials = execution.get_credentials();
+  update_ownership(execution, *inode, [&](Ownership ownership) -> std::optional<Ownership> {
+    if (!is_owner_or_root(credentials, to_group(ownership))) return std::nullopt;
+    OwnershipExtension acls = ownership.acls ? *ownership.acls : OwnershipExtension{};
+    if (request.kind == AclKind::access) {
+      acls.group_class_entries = parts.group_class_entries;
+    } else {
+      acls.default_acl = acl;
+    }
+    if (sets_mode) {
+      ownership.mode = (ownership.mode & 07000U) | parts.access_bits;
+      if (!is_root(credentials) && !is_group_member(credentials, ownership.gid))
+        ownership.mode &= ~std::uint32_t{setgid_bit};
+    }
+    return replace_acls(model, ownership, type, std::move(acls));
   });
 }
 

@@ -1,6 +1,5 @@
 // Operations that change names.
 
-#include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "history/path_walk.h"
 #include "history/semantics.h"
@@ -140,10 +139,8 @@ void create_inode(Execution& execution, const Location& location, FileType type,
                   std::uint32_t umask, std::uint64_t size) {
   const std::optional<Entry> entry = resolve_entry(execution, location);
   if (!entry || !require_free_name(execution, *entry, type) || !execution.expects_success()) return;
-  const Credentials& credentials = execution.get_credentials();
   const auto inherit = [&](const Ownership& parent) {
-    return execution.get_model().to_ownership(
-        make_new_ownership(credentials, to_group(parent), type, mode, umask), type);
+    return inherit_ownership(execution, parent, type, mode, umask);
   };
   const std::optional<Ownership> ownership =
       execution.observe<Ownership>({entry->directory, Field::ownership}, Check::permission, false, inherit);

@@ -81,20 +81,19 @@ class PathWalk {
     return execution_.require_strictly(false, is_removed ? Status::not_found : Status::access_denied);
   }
 
-  /// A file with several links is exempt, because the user may reach it through any of them.
+  /// A file with several links is exempt, because the user may reach it through any of them. That needs a
+  /// signature, which the user must have for each handle in the history.
   bool require_searchable_ancestors(InodeId inode) {
-    // With a signature, which the history does not show, a file with several links needs no searchable
-    // ancestors.
     const auto get_parent = [](const Links& links) {
-      return std::pair{links.empty() ? InodeId{} : links.front().directory, links.size() > 1};
+      return links.size() == 1 ? links.front().directory : InodeId{};
     };
     // Links from different instants can form a cycle.
     for (absl::flat_hash_set<InodeId> visited{root_inode}; visited.insert(inode).second;) {
       if (execution_.get_model().has_untracked_links(inode))
         return execution_.require_strictly(execution_.guess(Check::permission), Status::access_denied);
-      const auto parent = execution_.observe<Links>({inode, Field::links}, Check::path, false, get_parent);
-      if (!parent || parent->first == InodeId{} || (parent->second && execution_.choose(2) == 0)) break;
-      inode = parent->first;
+      inode = execution_.observe<Links>({inode, Field::links}, Check::path, false, get_parent)
+                  .value_or(InodeId{});
+      if (inode == InodeId{}) break;
       if (!require_search(inode)) return false;
     }
     return true;

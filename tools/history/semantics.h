@@ -37,6 +37,10 @@ void execute(Execution& execution, const Totals& request);
 /// Larger files are untracked, so that sums of sizes cannot overflow.
 inline constexpr std::uint64_t max_tracked_size_bytes = std::uint64_t{1} << 44U;
 
+/// Returns the ownership of a new inode in a directory with the ownership `parent`.
+Ownership inherit_ownership(Execution& execution, const Ownership& parent, FileType type, std::uint32_t mode,
+                            std::uint32_t umask);
+
 /// Returns the sizes that `inode` may have during the call. Zero unless it is a tracked regular file.
 Range get_size_range(Execution& execution, InodeId inode);
 /// Orders the execution's change of `directory` with the other changes of the size and the oldest link of

@@ -138,6 +138,16 @@ TEST(PermissionCheck, TheHandleOfASingleUserNeedsSearchableAncestors) {
   EXPECT_EQ(get_verdict(0700, make_error(Status::access_denied)), Verdict::passed);
 }
 
+TEST(PermissionCheck, TheHandleOfAFileWithSeveralLinksNeedsNoSearchableAncestors) {
+  const auto get_verdict = [](const Result<AnyReply>& result) {
+    HistoryBuilder history = HistoryBuilder{}.with(1, 2, Link{"/d/f", "/g"}).with(10, 20, Chmod{"/d", 0700});
+    history.add(30, 40, SetSize{file_inode, 1}, result).credentials = {1000, 100};
+    return history.check({.single_user_uid = 1000}).get_verdict();
+  };
+  EXPECT_EQ(get_verdict(EmptyReply{}), Verdict::passed);
+  EXPECT_EQ(get_verdict(make_error(Status::access_denied)), Verdict::violated);
+}
+
 TEST(StatisticsCheck, RenameWithinADirectoryChangesNoCount) {
   const auto history = HistoryBuilder{}.with(10, 50, Rename{"/d/f", "/d/g"});
   EXPECT_TRUE(history.with(20, 30, Stat{"/d"}, make_dirstat(1)).passes(Check::direct_statistics));
