@@ -33,4 +33,4 @@ A source whose inode numbers change between runs, as on some FUSE file systems, 
 
 ## Files of release 0.1.0
 
-That release imported sizes and no contents. Their rows equal those of a sparse file, so no fix can exist. The changelog has the step to import them anew, and the reproduction is deleted.
+That release imported sizes and no contents. Their rows equal those of a sparse file, so no fix can exist. The changelog has the step to import them anew, and `old_import_reads_zeros` shows the zeros.
