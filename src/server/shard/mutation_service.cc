@@ -173,8 +173,15 @@ Task<MutationService::Execution> MutationService::execute_publication(const Shar
   const InodeId inode = request.mutation.target.inode;
   const ClientId client = request.mutation.client;
   files_.get_recaller().begin_publication(inode, client);
+  // The stager has bounds of its own, so that a slow store takes no capacity from other mutations.
+  const std::uint32_t uid = request.mutation.credentials.uid;
+  const std::size_t weight = get_mutation_weight(request.mutation);
+  running_weight_ -= weight;
+  if ((user_weights_[uid] -= weight) == 0) user_weights_.erase(uid);
   const auto staging = co_await cancellation.run_interruptibly(
       files_.get_stager().stage_publication(inode, client, publication));
+  running_weight_ += weight;
+  user_weights_[uid] += weight;
   Execution execution{MutationResult{.outcome = MutationOutcome::refused}};
   if (staging && !staging->is_refused)
     execution =

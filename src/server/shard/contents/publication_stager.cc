@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/base/encoded_size.h"
 #include "contents/format/pieces.h"
 
 namespace fieldlock {
@@ -17,6 +18,17 @@ bool has_valid_checksums(InodeId inode, const Publication& publication) {
   return payload.empty();
 }
 
+/// Counts `publication` in `count` and `byte_count` while the result exists.
+[[nodiscard]] auto count_wait(const Publication& publication, std::size_t& count, std::size_t& byte_count) {
+  const std::size_t size = get_max_encoded_size(publication);
+  ++count;
+  byte_count += size;
+  return absl::Cleanup{[&count, &byte_count, size] {
+    --count;
+    byte_count -= size;
+  }};
+}
+
 }  // namespace
 
 Task<bool> PublicationStager::wait_until_applicable(InodeId inode, ClientId client,
@@ -28,6 +40,10 @@ Task<bool> PublicationStager::wait_until_applicable(InodeId inode, ClientId clie
                                   publication);
     });
     if (state != PublicationState::awaits_trim) co_return state == PublicationState::applicable;
+    // The plan then answers Status::retry.
+    if (waiting_count_ >= options_.max_waiting_count || waiting_bytes_ >= options_.max_waiting_bytes)
+      co_return false;
+    const auto wait = count_wait(publication, waiting_count_, waiting_bytes_);
     context_.counters.record("contents.trim_awaited");
     co_await trimmer_.wait_for_trim(inode);
   }
@@ -71,17 +87,11 @@ auto PublicationStager::stage_publication(InodeId inode, ClientId client, const 
     co_return {.publication = StagedPublication{Status::invalid_argument}};
   const bool needs_pack = !is_payload_inline(publication);
   if (!needs_pack && publication.blocks.empty()) co_return {.publication = StagedPublication{}};
-  // Mutations that need no store must find capacity while it is slow.
   if (waiting_count_ >= options_.max_waiting_count || waiting_bytes_ >= options_.max_waiting_bytes) {
     context_.counters.record("contents.publication_delayed");
     co_return {.is_refused = true};
   }
-  ++waiting_count_;
-  waiting_bytes_ += publication.payload.size();
-  const absl::Cleanup end_wait = [this, byte_count = publication.payload.size()] {
-    --waiting_count_;
-    waiting_bytes_ -= byte_count;
-  };
+  const auto wait = count_wait(publication, waiting_count_, waiting_bytes_);
   const NamespaceEpoch epoch = co_await store_.wait_for_epoch();
   Staging staging{.publication = StagedPublication{.epoch = epoch}};
   Status status = Status::ok;
