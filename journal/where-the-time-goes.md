@@ -46,7 +46,7 @@ machine, and 90% the 15th. The shares of time are those of `/proc/stat` over the
 | Generators: user / kernel / taken / idle | | 5 / 16 / 16 / 64% | 6 / 16 / 15 / 63% | 11 / 32 / 17 / 41% |
 | Servers' mean for a create / its commit / a sync, ms | | 28.9 / 11.1 / 1.0 | 139.8 / 12.3 / 1.1 | 16.9 / 6.9 / 0.7 |
 | `fieldlockd` for each file | | 470 µs | 312 µs | 3,670 µs, and 7,900 µs in the mounts |
-| Why the last was last | Its host took the most in the window that followed, 3.2 cores | Random arrivals | Its host took 4.7 cores; the median host, 0.7 | Its host took 3.1 cores. The 15th lost 3.0, and the two first 0.4 and 0.2 |
+| Why the last was last | Its host took the most in the window that followed, 3.2 cores | Random arrivals | Its host took 4.7 cores; the median host, 0.6 | Its host took 3.1 cores. The 15th lost 3.0, and the two first 0.4 and 0.2 |
 
 **The limits.** Through the library, the processors set it. Without any cost for frames a file takes 114 µs of protocol logic, checkpoints and journals
 ([roofline](../docs/design/roofline.md#one-machine)), so 128 cores publish 1.1 million a second. The preload's limit charges a create as a whole file. The links allow 3.6 million. A mutation needs

@@ -5,6 +5,7 @@
 #include "cluster/differential/comparison.h"
 #include "cluster/differential/kernel_calls.h"
 #include "cluster/mount/mount_fixture.h"
+#include "common/base/stat_numbers.h"
 
 namespace fieldlock::differential {
 namespace {
@@ -37,7 +38,8 @@ class MountSubject : public Subject {
 
   /// A stat carries only the mtime and the sum of the two counts.
   void add_statistics(Attributes& attributes) {
-    attributes.dirstat = client_.stat(attributes.inode, Groups::dirstat).value().attributes.dirstat;
+    const InodeId inode = to_inode_id(std::to_underlying(attributes.inode));
+    attributes.dirstat = client_.stat(inode, Groups::dirstat).value().attributes.dirstat;
     EXPECT_EQ(attributes.size->size, attributes.dirstat->file_count + attributes.dirstat->subdirectory_count);
     attributes.dirstat->mtime_ns = attributes.size->mtime_ns;
     attributes.size.reset();
