@@ -252,11 +252,18 @@ TEST_F(OperationLocksTest, ChmodAndChownWriteOnlyTheOwnership) {
 TEST_F(OperationLocksTest, SetSizeWritesTheOwnershipOnlyToClearSetuid) {
   const InodeId setuid_file = create_file({local, "a"}, 04666);
   cluster.credentials.uid = 5;
-  EXPECT_EQ(execute({file}, SetSizeOperation{1}),
+  // The link group names the directory that counts the bytes.
+  const auto change_size = [](InodeId inode) {
+    return join_locks({lock_group(inode, Groups::link, shared), write_group(inode, Groups::size)});
+  };
+  EXPECT_EQ(execute({file}, SetSizeOperation{1}), join_locks({read_ownership(file), change_size(file)}));
+  EXPECT_EQ(execute({setuid_file}, SetSizeOperation{1}),
+            join_locks({write_group(setuid_file, Groups::ownership), change_size(setuid_file)}));
+}
+
+TEST_F(OperationLocksTest, AnUnchangedSizeLocksNoLink) {
+  EXPECT_EQ(execute({file}, SetSizeOperation{0}),
             join_locks({read_ownership(file), write_group(file, Groups::size)}));
-  EXPECT_EQ(
-      execute({setuid_file}, SetSizeOperation{1}),
-      join_locks({write_group(setuid_file, Groups::ownership), write_group(setuid_file, Groups::size)}));
 }
 
 TEST_F(OperationLocksTest, OnlyADirectorysMtimeStopsItsFragments) {
