@@ -177,7 +177,8 @@ Task<MutationService::Execution> MutationService::execute_publication(const Shar
   const std::uint32_t uid = request.mutation.credentials.uid;
   const std::size_t weight = get_mutation_weight(request.mutation);
   running_weight_ -= weight;
-  if ((user_weights_[uid] -= weight) == 0) user_weights_.erase(uid);
+  user_weights_[uid] -= weight;
+  if (user_weights_[uid] == 0) user_weights_.erase(uid);
   const auto staging = co_await cancellation.run_interruptibly(
       files_.get_stager().stage_publication(inode, client, publication));
   running_weight_ += weight;
