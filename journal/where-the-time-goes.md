@@ -67,3 +67,20 @@ that for 1.5 mutations, or 9 ms, so 320 mounts publish 35,500 a second.
 5. **The tail is short, and belongs to slow hosts.** It is at most 15% of the time. Moving work between generators would gain little.
 
 All 100,786 files that the mounts closed were read back on another machine, byte for byte. A run with 2,000 mounts would take 800 cores to show the same queue, so it waits for the work on the mount.
+
+## One machine, against 0.4.1
+
+Alternating runs of 012c45f1 and 056af196 on one machine with 32 cores, whose host became quieter throughout. Only the third pair had no stolen time. The commands were
+`PRELOAD=500000 RUNS=1 scripts/measure-headline hot-directory:220000:8 hot-directory:50000:10` and `PRELOAD=100000 scripts/measure-mounts 1:600:8 16:8000:8`. The mounts of 0.4.1 used
+a data directory, and the new ones a directory store.
+
+| | 0.4.1 | 056af196 |
+|---|---|---|
+| Library, saturated, files/s | 74,447; 80,345; 117,720 | 54,727; 74,985; 97,791 |
+| CPU for each file then, µs | 366; 334; 230 | 444; 340; 274 |
+| Job p99 at 50,000 files/s, ms | 39.6; 26.0; 18.7 | 54.3; 24.5; 19.1 |
+| One mount, files/s | 158; 145; 162 | 122; 165; 175 |
+| 16 mounts, files/s | 1,495; 1,246; 1,273 | 1,182; 1,414; 1,459 |
+
+The saturated rate was lower in all three pairs, by 17% in the quiet one, so it has probably regressed. The candidates are the stale optimization profile, the larger inode row, and the
+link group's lock in each change of size; none has been measured by itself. The mounts did not change beyond the spread, although their contents are now synced at each close.
