@@ -56,7 +56,7 @@ def apply_next_version(source_directory: Path) -> None:
         r"""\1    const auto* create = std::get_if<CreateOperation>(&mutation_.operation);
     if (create != nullptr && create->label.value != 0 && result && is_success(*result)) {
       Workspace& workspace = planner.get_workspace();
-      const std::string key = make_key(static_cast<RowKind>('z' + 1), mutation_.target.inode);
+      const std::string key = make_key(static_cast<RowKind>('Z'), mutation_.target.inode);
       if (mutation_.target.name == "needs-label" && workspace.read<std::uint32_t>(key) != create->label.value) {
         workspace.discard_changes();
         result = MutationResult{.status = Status::no_data};

@@ -72,7 +72,9 @@ OrError<> serve_init_request(fuse_session* session, absl::FunctionRef<std::uint6
   while (error_number == EAGAIN) error_number = request.read_request(session_descriptor);
   if (error_number != 0) return report_failure(error_number);
 
-  const Descriptor device{::fcntl(session_descriptor, F_DUPFD_CLOEXEC, 0)};
+  // ThreadSanitizer orders a reply before the requests that follow it, unless fcntl has copied the
+  // descriptor.
+  const Descriptor device{::dup(session_descriptor)};
   std::array<int, 2> ends{};
   if (!device.is_open() || ::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return report_failure(errno);
   const Descriptor read_end{ends[0]};

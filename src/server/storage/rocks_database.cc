@@ -373,9 +373,11 @@ int RocksDatabase::count_level0_checkpoints() const {
 /// Debian's RocksDB is not instrumented, so ThreadSanitizer misses its atomic reference counts and the guards
 /// of its function-local statics. A report with a RocksDB frame is thus unreliable: it pairs a read with the
 /// later release of a table file, for example. One such static is a std::unordered_set of strings, a type
-/// that Fieldlock does not use.
+/// that Fieldlock does not use. count_keys reads table properties under such a reference, whose last release
+/// has no symbol of RocksDB on its stack.
 extern "C" const char* __tsan_default_suppressions() {  // NOLINT(readability-identifier-naming)
   return "race:^rocksdb::\n"
+         "race:^fieldlock::RocksDatabase::count_keys\n"
          "race:^std::_Sp_counted_ptr_inplace<rocksdb::\n"
          "race:^std::_Hashtable<std::__cxx11::basic_string*std::__detail::_Identity\n";
 }
