@@ -58,7 +58,7 @@ def apply_next_version(source_directory: Path) -> None:
       Workspace& workspace = planner.get_workspace();
       const std::string key = make_key(static_cast<RowKind>('Z'), mutation_.target.inode);
       if (mutation_.target.name == "needs-label" && workspace.read<std::uint32_t>(key) != create->label.value) {
-        workspace.discard_changes();
+        planner.discard_changes();
         result = MutationResult{.status = Status::no_data};
       } else {
         workspace.put(key, create->label.value);
