@@ -21,6 +21,11 @@ disk that may have new rows, and a handshake in which the old client names its v
 | A new field with a value, in an old version | Drop it; abort | The field declares which. A dropped quota or ACL would be a wrong answer, so the default aborts |
 | Golden encodings | Bytes of sample values; a description of each type | The description, which needs no sample for each of several hundred structs and covers new ones by itself. It misses the exchange of two fields of one type |
 
+## Result
+
+In one run of `tests/next_version/check`, an old and a new client published 8,052 and 7,854 files without a failed call, through four rolling restarts, three kills and the finalization. The first two
+runs failed because of the test's own changes: its row had a kind that every authority reads at its start, and its refused create kept its steps.
+
 ## Not done
 
 A connection keeps its version across a finalization, so a mount that was started before it gets the new features only after a reconnection. The check
