@@ -4,8 +4,8 @@
 #include <string>
 
 #include "cli/command_line.h"
-#include "cli/contents/content_check.h"
 #include "cli/maintenance_job.h"
+#include "cli/migration/bases.h"
 
 namespace fieldlock::cli {
 
@@ -13,11 +13,11 @@ void add_data_directory_commands(CommandLine& command_line);
 void add_data_directory_option(const Command& command, std::optional<std::string>& path,
                                const std::string& description);
 
-/// Runs DataDirectory::attach.
-[[nodiscard]] mount::DataDirectory attach_data_directory(const Cluster& cluster, const std::string& path,
-                                                         const Invocation& invocation);
-/// `path` must be bound to the cluster.
-[[nodiscard]] ContentReport check_data_directory(const std::string& path, QuarantinePolicy policy,
-                                                 const JobArguments& arguments, const Invocation& invocation);
+/// Makes `path` the content store of a local cluster that has none, and first freezes it if it is the
+/// cluster's data directory. For a cluster with another directory as its store, it prints a warning.
+void adopt_data_directory(const std::string& path, const Invocation& invocation);
+/// Finds the files whose bases `path` lacks.
+[[nodiscard]] ContentReport check_data_directory(const std::string& path, const JobArguments& arguments,
+                                                 const Invocation& invocation);
 
 }  // namespace fieldlock::cli

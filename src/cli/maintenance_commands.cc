@@ -68,17 +68,14 @@ int run_scrub(const MaintenanceArguments& arguments, const Invocation& invocatio
   // The contents come first, so that a wrong directory is refused at once.
   const std::optional<ContentReport> contents =
       arguments.data_directory.transform([&](const std::string& path) {
-        return check_data_directory(path, QuarantinePolicy::none, arguments, invocation);
+        return check_data_directory(path, arguments, invocation);
       });
   ScrubReport report = run_job("scrub", arguments, invocation, scrub_cluster);
   if (arguments.includes_objects) {
     run_job("objects", arguments, invocation,
             [&](MaintenanceSession& session) { return verify_objects(session, report); });
   }
-  if (contents) {
-    std::ranges::copy(contents->problems, std::back_inserter(report.problems));
-    if (contents->problem_count > contents->problems.size()) report.has_more_problems = true;
-  }
+  if (contents) std::ranges::copy(contents->problems, std::back_inserter(report.problems));
   if (invocation.is_json) {
     print_json([&](JsonWriter& writer) {
       if (contents) writer.write("checked_content_count", contents->checked_file_count);
@@ -216,7 +213,7 @@ void add_maintenance_commands(CommandLine& command_line) {
                 command.add_flag("--objects", arguments.includes_objects,
                                  "Also read every object of the content store, and verify its checksums");
                 add_data_directory_option(command, arguments.data_directory,
-                                          "Also check the file contents in this data directory");
+                                          "Also check the bases in this frozen data directory");
               });
   add_command({"backup", section, "Write a consistent copy of the tree to a file", "backup tree.backup"},
               run_backup, [](const Command& command, MaintenanceArguments& arguments) {

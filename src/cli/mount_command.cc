@@ -14,16 +14,13 @@ struct MountArguments {
 };
 
 int run_mount_command(const MountArguments& arguments, const Invocation& invocation) {
+  get_value_or_throw(mount::check_mount_point(arguments.mount_point));
+  if (!arguments.data_directory.empty()) adopt_data_directory(arguments.data_directory, invocation);
   const ClientConfig config = get_value_or_throw(read_client_config(invocation.get_config_path()));
   if (is_local_cluster(config)) avoid_server_cores();
-  get_value_or_throw(mount::check_mount_point(arguments.mount_point));
   const Cluster cluster = invocation.open_cluster();
   mount::MountOptions options{.mount_point = arguments.mount_point};
   if (invocation.timeout_ms) options.timeout = std::chrono::milliseconds{*invocation.timeout_ms};
-  if (!arguments.data_directory.empty())
-    options.attach_data_directory = [&] {
-      return attach_data_directory(cluster, arguments.data_directory, invocation);
-    };
   get_value_or_throw(mount::run_mount(cluster, options));
   return EXIT_SUCCESS;
 }
@@ -42,7 +39,7 @@ void add_mount_command(CommandLine& command_line) {
         command.add_config_option(command_line.get_invocation());
         command.add_text(
             "--data-directory", arguments.data_directory,
-            "For a cluster without a content store: the directory of contents that all mounts share");
+            "Becomes the content store of a local cluster that has none");
         command.add_count("--timeout-ms", command_line.get_invocation().timeout_ms,
                           "Timeout of each call (default: 30000, and none for reads, writes and locks)");
       });

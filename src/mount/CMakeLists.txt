@@ -1,1 +1,1 @@
-add_component(mount fieldlock_mount_directory_path fieldlock_mount_store_path)
+add_component(mount fieldlock_mount_inode_cache fieldlock_page_cache)

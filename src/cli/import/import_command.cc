@@ -27,20 +27,12 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
   }
   // Each directory that is being copied stays open.
   raise_descriptor_limit();
+  if (arguments.data_directory) adopt_data_directory(*arguments.data_directory, invocation);
   const bool has_store = StorePublisher::has_store(invocation);
-  std::optional<mount::DataDirectory> directory;
-  const auto open_session = [&] {
-    const Cluster cluster = invocation.open_cluster();
-    if (arguments.data_directory && !has_store)
-      directory = attach_data_directory(cluster, *arguments.data_directory, invocation);
-    return get_value_or_throw(cluster.open_session());
-  };
-  TreeWalker walker{invocation, open_session(), "import", arguments.is_quiet};
-  std::optional<ContentCopier> copier;
-  if (directory) copier.emplace(walker, std::move(*directory));
+  TreeWalker walker{invocation, invocation.open_session(), "import", arguments.is_quiet};
   std::optional<StorePublisher> publisher;
   if (has_store) publisher.emplace(walker, invocation);
-  walker.run_task(import_tree(walker, {source, arguments.destination, copier ? &*copier : nullptr,
+  walker.run_task(import_tree(walker, {source, arguments.destination,
                                        publisher ? &*publisher : nullptr, arguments.is_resumed}));
   walker.print_summary();
   return walker.get_exit_code();
@@ -51,7 +43,7 @@ void define_import(const Command& command, ImportArguments& arguments) {
   command.add_path("PATH", arguments.destination,
                    "Absolute path of the copy; without --resume, it must not exist");
   add_data_directory_option(command, arguments.data_directory,
-                            "Without a content store: copy the contents here; otherwise reads fail with EIO");
+                            "Becomes the content store of a local cluster that has none");
   command.add_flag("--resume", arguments.is_resumed, "Complete an earlier import to PATH");
   command.add_flag("-q,--quiet", arguments.is_quiet, "Show no progress");
 }

@@ -65,8 +65,8 @@ bool is_pending(const Attributes& attributes) {
   return record && record->is_pending;
 }
 
-/// Returns whether reads of `existing` fail unless the data directory has its first generation.
-bool needs_imported_contents(const Attributes& existing) {
+/// Returns whether `existing` was imported into a cluster without a content store, and not written since.
+bool is_imported_without_store(const Attributes& existing) {
   return existing.type == FileType::file && existing.size->content == ContentState{} &&
          existing.size->written_size != 0;
 }
@@ -204,7 +204,7 @@ class Importer {
     co_return has_name;
   }
 
-  [[nodiscard]] bool needs_data_directory(const SourceEntry& entry) const {
+  [[nodiscard]] bool omits_contents(const SourceEntry& entry) const {
     return entry.has_contents() && options_.publisher == nullptr;
   }
 
@@ -300,9 +300,6 @@ class Importer {
     if (entry.get_type() == FileType::directory && !co_await fill_directory(entry, *destination))
       co_return inode;
     if (entry.is_pending && !check_result(entry, co_await finish_inode(entry, inode))) co_return inode;
-    if (options_.copier != nullptr && entry.has_contents() &&
-        !check_result(entry, co_await copy_contents(entry, *destination)))
-      co_return inode;
     walker_.count_entry();
     co_return inode;
   }
@@ -335,8 +332,10 @@ class Importer {
     const SizeGroup& size = *existing.size;
     if (std::cmp_not_equal(size.size, entry.get_status().st_size) ||
         size.mtime_ns != convert_time(entry.get_status().st_mtim).time_ns ||
-        (needs_data_directory(entry) && !needs_imported_contents(existing)))
+        (omits_contents(entry) && !is_imported_without_store(existing)))
       co_return make_conflict();
+    if (options_.publisher != nullptr && is_imported_without_store(existing))
+      co_return make_conflict("the copy was imported without a content store, and may lack its contents; import it anew");
     if (existing.type != FileType::symlink) co_return {};
     const Result<ReadlinkReply> link = co_await walker_.call(Readlink{existing.inode});
     if (!link) co_return std::unexpected(link.error());
@@ -352,10 +351,10 @@ class Importer {
           walker_.report_error(entry.path.native(), error);
         });
     if (!attributes) co_return std::unexpected(attributes.error());
-    if (needs_data_directory(entry)) attributes->size = entry.get_status().st_size;
+    if (omits_contents(entry)) attributes->size = entry.get_status().st_size;
     attributes->has_omissions = has_omissions;
-    // A resume may still add contents or names, and reports the omissions.
-    attributes->keeps_record = needs_data_directory(entry) || entry.has_several_names() || has_omissions;
+    // A resume may still add names, and reports the omissions.
+    attributes->keeps_record = entry.has_several_names() || has_omissions;
     const Result<EmptyReply> finished =
         co_await walker_.call(FinishImport{inode, entry.source.get_tag(), std::move(*attributes)});
     if (finished) co_return {};
@@ -368,25 +367,7 @@ class Importer {
     co_return co_await check_existing_inode(entry, current->attributes);
   }
 
-  Task<Result<void>> copy_contents(const SourceEntry& entry, const DestinationInode& destination) {
-    if (destination.existing && !is_own_copy(entry, *destination.existing)) {
-      co_return require_contents(
-          destination.inode,
-          "the copy lacks contents, and may have another source: this user did not import it "
-          "from this file");
-    }
-    co_return co_await options_.copier->copy_contents(entry.source.get_descriptor_path(), entry.get_status(),
-                                                      destination.inode);
-  }
-
-  [[nodiscard]] Result<void> require_contents(InodeId inode, std::string message) const {
-    const Result<bool> is_present = options_.copier->has_contents(inode);
-    if (!is_present) return std::unexpected(is_present.error());
-    if (!*is_present) return make_conflict(std::move(message));
-    return {};
-  }
-
-  /// Reports the inodes at or below `entry`, which has no source, that are pending or lack their contents.
+  /// Reports the inodes at or below `entry`, which has no source, that are pending.
   Task<> check_unmatched_entry(TreeEntry entry) {
     Result<void> result;
     if (is_pending(entry.attributes)) {
@@ -395,15 +376,12 @@ class Importer {
       result = co_await walker_.visit_children(
           entry, Groups::ownership | Groups::size,
           [this](TreeEntry child) { return check_unmatched_entry(std::move(child)); });
-    } else if (options_.copier != nullptr && needs_imported_contents(entry.attributes)) {
-      result =
-          require_contents(entry.attributes.inode, "the copy lacks contents, and the source lacks this name");
     }
     if (!result) walker_.report_entry_error(entry, result.error());
   }
 
   /// An entry that the source now lacks, as below an unmounted file system, may be incomplete. So its
-  /// directory stays so. In a complete directory, it may still lack contents.
+  /// directory stays so.
   Task<> check_extra_names(SourceEntry& entry, const Attributes& existing,
                            const std::vector<std::string>& names) {
     const std::set<std::string_view> source_names{names.begin(), names.end()};

@@ -2,7 +2,6 @@
 
 #include <filesystem>
 
-#include "cli/import/content_copier.h"
 #include "cli/import/store_publisher.h"
 #include "cli/tree_walker.h"
 
@@ -11,9 +10,7 @@ namespace fieldlock::cli {
 struct ImportOptions {
   std::filesystem::path source_directory;
   Location destination;
-  // At most one of these is set. Without either, the files get no contents.
-  ContentCopier* copier = nullptr;
-  StorePublisher* publisher = nullptr;
+  StorePublisher* publisher = nullptr;  ///< Without it, the files get no contents.
   bool is_resumed = false;  ///< Existing entries are completed instead of refused.
 };
 

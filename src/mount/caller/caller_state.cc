@@ -69,75 +69,35 @@ std::optional<std::vector<iovec>> list_buffers(pid_t thread_id, std::uint64_t ad
                      : std::vector{iovec{std::bit_cast<void*>(address), length}};
 }
 
-void set_buffers(WriteCall& write, std::optional<std::vector<iovec>> buffers) {
-  if (!buffers) return;
-  write.buffers = std::move(*buffers);
-  write.byte_count = 0;
-  for (const iovec& buffer : write.buffers) *write.byte_count += buffer.iov_len;
-}
-
-std::optional<bool> parse_append_flags(std::uint64_t flags) {
-  if ((flags & (RWF_APPEND | no_append_flag)) == 0) return std::nullopt;
-  return (flags & RWF_APPEND) != 0;
-}
-
-/// One io_submit can have several writes to `inode`. The result has only what they agree on.
-std::optional<WriteCall> find_submitted_write(pid_t thread_id, const SystemCall& call, InodeId inode) {
+/// Returns nothing unless the io_submit has exactly one write to `inode`.
+std::optional<std::vector<iovec>> list_submitted_buffers(pid_t thread_id, const SystemCall& call, InodeId inode) {
   const auto addresses = read_array<std::uint64_t>(thread_id, call.arguments[2], call.arguments[1]);
   if (!addresses) return std::nullopt;
-  std::optional<WriteCall> result;
+  std::optional<iocb> write;
   for (const std::uint64_t address : *addresses) {
     const auto blocks = read_array<iocb>(thread_id, address, 1);
     if (!blocks) return std::nullopt;
     const iocb& block = blocks->front();
-    const bool is_vectored = block.aio_lio_opcode == IOCB_CMD_PWRITEV;
-    if ((!is_vectored && block.aio_lio_opcode != IOCB_CMD_PWRITE) ||
-        !is_descriptor_of(thread_id, block.aio_fildes, inode)) {
-      continue;
-    }
-    WriteCall write{.is_append = parse_append_flags(static_cast<std::uint32_t>(block.aio_rw_flags))};
-    set_buffers(write, list_buffers(thread_id, block.aio_buf, block.aio_nbytes, is_vectored));
-    if (result) write.buffers.clear();
-    if (result && result->is_append != write.is_append) return std::nullopt;
-    if (result && result->byte_count != write.byte_count) write.byte_count.reset();
-    result = write;
-  }
-  return result;
-}
-
-std::optional<WriteCall> parse_write_call(pid_t thread_id, const SystemCall& call, InodeId inode,
-                                          Duration timeout = max_argument_wait) {
-  const auto& arguments = call.arguments;
-  WriteCall write;
-  std::uint64_t descriptor = arguments[0];
-  switch (call.number) {
-    case SYS_io_submit:
-      return read_writer_memory(timeout, [=] { return find_submitted_write(thread_id, call, inode); });
-    case SYS_write:
-    case SYS_pwrite64:
-      set_buffers(write, list_buffers(thread_id, arguments[1], arguments[2], /*is_vectored=*/false));
-      break;
-    case SYS_pwritev2:
-      write.is_append = parse_append_flags(arguments[5]);
-      [[fallthrough]];
-    case SYS_writev:
-    case SYS_pwritev:
-      set_buffers(write, read_writer_memory(timeout, [=] {
-                    return list_buffers(thread_id, arguments[1], arguments[2], /*is_vectored=*/true);
-                  }));
-      break;
-    case SYS_splice:
-    case SYS_copy_file_range:
-      descriptor = arguments[2];
-      break;
-    case SYS_sendfile:
-      break;
-    default:
+    const bool is_write = block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+    if (is_write && is_descriptor_of(thread_id, block.aio_fildes, inode) && std::exchange(write, block))
       return std::nullopt;
   }
+  if (!write) return std::nullopt;
+  return list_buffers(thread_id, write->aio_buf, write->aio_nbytes, write->aio_lio_opcode == IOCB_CMD_PWRITEV);
+}
+
+std::optional<std::vector<iovec>> list_write_buffers(pid_t thread_id, const SystemCall& call, InodeId inode,
+                                                     Duration timeout) {
+  if (call.number == SYS_io_submit)
+    return read_writer_memory(timeout, [=] { return list_submitted_buffers(thread_id, call, inode); });
+  const bool is_vectored = call.number == SYS_writev || call.number == SYS_pwritev || call.number == SYS_pwritev2;
+  const auto& arguments = call.arguments;
   // A thread can run a request of io_uring while it returns from any system call.
-  if (!is_descriptor_of(thread_id, descriptor, inode)) return std::nullopt;
-  return write;
+  if ((!is_vectored && call.number != SYS_write && call.number != SYS_pwrite64) ||
+      !is_descriptor_of(thread_id, arguments[0], inode))
+    return std::nullopt;
+  const auto read_buffers = [=] { return list_buffers(thread_id, arguments[1], arguments[2], is_vectored); };
+  return is_vectored ? read_writer_memory(timeout, read_buffers) : read_buffers();
 }
 
 }  // namespace
@@ -217,20 +177,14 @@ std::optional<ThreadState> read_thread_state(pid_t thread_id) {
   return state;
 }
 
-std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode) {
-  const std::optional<SystemCall> call = read_system_call(thread_id);
-  return call ? parse_write_call(thread_id, *call, inode) : std::nullopt;
-}
-
 std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inode, std::uint64_t offset,
                                                    std::size_t byte_count, Duration timeout) {
   const std::optional<SystemCall> system_call = read_system_call(thread_id);
   if (!system_call) return std::nullopt;
-  const std::optional<WriteCall> call =
-      parse_write_call(thread_id, *system_call, inode, std::max(timeout, max_argument_wait));
-  if (!call) return std::nullopt;
+  const auto buffers = list_write_buffers(thread_id, *system_call, inode, std::max(timeout, max_argument_wait));
+  if (!buffers) return std::nullopt;
   std::vector<char> bytes;
-  for (const iovec& buffer : call->buffers) {
+  for (const iovec& buffer : *buffers) {
     const std::uint64_t skipped_bytes = std::min<std::uint64_t>(offset, buffer.iov_len);
     offset -= skipped_bytes;
     const std::uint64_t part_bytes = std::min(buffer.iov_len - skipped_bytes, byte_count - bytes.size());

@@ -4,7 +4,6 @@
 // nothing.
 
 #include <sys/types.h>
-#include <sys/uio.h>
 
 #include <cstdint>
 #include <optional>
@@ -42,17 +41,7 @@ struct ThreadState {
 
 [[nodiscard]] std::optional<ThreadState> read_thread_state(pid_t thread_id);
 
-/// The arguments of a system call that a write request does not show.
-struct WriteCall {
-  std::optional<std::uint64_t> byte_count;
-  std::optional<bool> is_append;  ///< Set by RWF_APPEND or RWF_NOAPPEND.
-  std::vector<iovec> buffers;     ///< In the caller's memory. Empty if they are unknown.
-};
-
-/// Returns the call with which the thread writes to `inode`. The arguments of io_uring cannot be read.
-[[nodiscard]] std::optional<WriteCall> find_write_call(pid_t thread_id, InodeId inode);
-
-/// Copies `byte_count` of that call's bytes from the thread's memory. `offset` counts from its first byte.
+/// Copies `byte_count` bytes of the thread's write to `inode` from its memory. `offset` counts from the first.
 /// `timeout` limits each wait for the lock of its address space.
 [[nodiscard]] std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inode,
                                                                  std::uint64_t offset, std::size_t byte_count,

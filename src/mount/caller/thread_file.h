@@ -30,8 +30,6 @@ namespace fieldlock::mount {
 inline constexpr Duration max_stack_wait = 200us;
 /// For the lock of a writer's address space.
 inline constexpr Duration max_argument_wait = 200ms;
-/// RWF_NOAPPEND, of Linux 6.9.
-inline constexpr std::uint64_t no_append_flag = 0x20;
 
 /// A file in /proc/TID, which can be read repeatedly.
 class ThreadFile {

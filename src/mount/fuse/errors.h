@@ -15,8 +15,6 @@ namespace fieldlock::mount {
 
 inline bool is_timeout(int error_number) { return error_number == EAGAIN || error_number == ETIMEDOUT; }
 
-inline bool is_descriptor_limit(int error_number) { return error_number == EMFILE || error_number == ENFILE; }
-
 /// Returns the result of a system call, or throws its errno.
 inline auto check_call(auto return_value) {
   if (return_value < 0) throw_errno(errno);

@@ -41,38 +41,17 @@ class DeadlineScope {
   RequestDeadline* previous_deadline_;
 };
 
-/// Lets the removals and size changes of this thread be sent only while a lock lease lasts. Their calls end
-/// with the lease, and are repeated if it has been renewed. A fatal signal does not end such a call earlier,
-/// because the exit of the caller would release its locks.
-class LeaseScope {
- public:
-  /// `confirm_lease` waits until the lease is certain, and returns its earliest end. Otherwise it throws.
-  explicit LeaseScope(std::function<TimePoint()> confirm_lease);
-  LeaseScope(const LeaseScope&) = delete;
-  LeaseScope& operator=(const LeaseScope&) = delete;
-  ~LeaseScope();
-
- private:
-  std::function<TimePoint()> confirm_lease_;
-  const std::function<TimePoint()>* previous_confirm_lease_;
-};
-
-/// Postpones the deadline of the current scope, to exclude work whose duration depends on a file's size.
-void extend_deadline(Duration duration);
 /// For the mount's end: no wait within a DeadlineScope lasts beyond `time`.
 void limit_all_deadlines(TimePoint time);
 /// Returns whether that time has passed, or a signal will kill the thread.
 [[nodiscard]] bool is_caller_cancelled(pid_t thread_id);
-/// Returns whether this thread is within a DeadlineScope.
-[[nodiscard]] bool has_request_deadline();
 /// Returns whether the deadline has passed or the caller was killed.
 [[nodiscard]] bool is_request_ending();
 
 /// Repeats `try_wait(max_duration)` until it returns true. Returns false if the request must end first.
 [[nodiscard]] bool poll_until_deadline(const std::function<bool(Duration)>& try_wait);
 
-// These two throw EAGAIN if the request must end first.
-[[nodiscard]] std::unique_lock<std::timed_mutex> lock_until_deadline(std::timed_mutex& mutex);
+/// Throws EAGAIN if the request must end first.
 void wait_until_deadline(std::condition_variable& condition, std::unique_lock<std::mutex>& lock,
                          const std::function<bool()>& predicate);
 

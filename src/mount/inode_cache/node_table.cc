@@ -98,19 +98,6 @@ std::uint64_t NodeTable::record_attributes(const Attributes& attributes) {
   });
 }
 
-std::vector<InodeId> NodeTable::list_files(absl::FunctionRef<bool(const Node&)> is_selected) {
-  std::vector<InodeId> files;
-  for (Stripe& stripe : stripes_) {
-    const std::scoped_lock lock{stripe.mutex};
-    for (const auto& [inode, entry] : stripe.entries) {
-      if (entry.node.attributes.type == FileType::file && !PlaceholderInodes::is_placeholder(inode) &&
-          is_selected(entry.node))
-        files.push_back(inode);
-    }
-  }
-  return files;
-}
-
 std::optional<std::uint64_t> NodeTable::find_unconfirmed_version(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   const std::scoped_lock lock{stripe.mutex};

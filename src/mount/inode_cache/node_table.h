@@ -24,8 +24,7 @@ struct Node {
   std::uint64_t device_number = 0;
   std::string link_target;
   std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name. Absent if unknown.
-  bool has_read_final_xattrs = false;   ///< The inode is removed, and `xattrs` may have changed here since.
-  std::shared_ptr<void> content_state;  ///< What the ContentPath keeps for a regular file.
+  std::shared_ptr<void> content_state;  ///< The StoreFile of a regular file.
   std::shared_ptr<ForcedReply> forced_reply;      ///< The latest. The kernel has applied all earlier ones.
   std::uint64_t ownership_version = 0;            ///< Counts the changes of the reported ownership.
   std::uint64_t confirmed_ownership_version = 0;  ///< The latest one that the kernel is known to have.
@@ -47,8 +46,6 @@ class NodeTable {
   std::uint64_t record_attributes(const Attributes& attributes);
   [[nodiscard]] std::optional<Attributes> find_attributes(InodeId inode);
 
-  /// Returns the regular files for which `is_selected`, which runs under a lock.
-  [[nodiscard]] std::vector<InodeId> list_files(absl::FunctionRef<bool(const Node&)> is_selected);
   /// Destroys each Node::content_state.
   void clear_content_states();
 

@@ -8,7 +8,7 @@
 #include "common/protocol/permissions.h"
 #include "mount/caller/caller_state.h"
 #include "mount/operations/file_system.h"
-#include "mount/operations/orphan.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -94,7 +94,7 @@ void handle_access(const Request& request, fuse_ino_t inode, int mask) {
 }
 
 void handle_statfs(const Request& request, fuse_ino_t /*inode*/) {
-  struct statvfs usage = request.file_system.contents->read_usage(request);
+  struct statvfs usage = request.file_system.contents->read_usage();
   usage.f_namemax = max_name_bytes;
   fuse_reply_statfs(request.handle, &usage);
 }

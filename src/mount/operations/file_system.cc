@@ -13,6 +13,7 @@
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
 #include "mount/caller/caller_state.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -59,7 +60,8 @@ struct stat convert_attributes(const Attributes& attributes, std::uint64_t devic
   status.st_ctim = convert_time(attributes.get_ctime_ns());
   if (const auto& group = attributes.size) {
     status.st_size = static_cast<off_t>(group->size);
-    status.st_blocks = count_sectors(group->size);
+    status.st_blocks = 
+        count_sectors(attributes.type == FileType::file ? group->summary.allocated_bytes : group->size);
     status.st_mtim = convert_time(group->mtime_ns);
     status.st_atim = convert_time(group->atime_ns);
   }
@@ -95,22 +97,6 @@ bool FileSystem::prune_dentries(InodeId inode) {
   };
   const PruneNotification notification{.node = inode};
   return ::write(fuse_session_fd(loop.get_session()), &notification, sizeof notification) >= 0;
-}
-
-// It counts as a request, so that the session outlives it.
-void FileSystem::start_dentry_removal(std::vector<InodeId> removed_files) {
-  if (removed_files.empty()) return;
-  loop.suspend_request();
-  loop.complete_request([this, files = std::move(removed_files)]() mutable {
-    RequestLoop::prepare_to_block();
-    const RequestLoop::NestedWait wait;
-    std::erase_if(files, [&](InodeId file) { return loop.should_stop() || prune_dentries(file); });
-    // A notification by name would also drop the dentry of another inode that has taken the name meanwhile.
-    try {
-      refresher.start_revalidation(files);
-    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next report repeats it.
-    }
-  });
 }
 
 Client& FileSystem::select_create_client() {
@@ -159,8 +145,6 @@ Attributes Request::make_new_attributes(InodeId inode, FileType type, std::uint3
 fuse_entry_param Request::make_entry(const EntryName& name, Node node) const {
   fuse_entry_param entry{.ino = std::to_underlying(node.attributes.inode),
                          .attr = convert_attributes(node.attributes, node.device_number)};
-  if (S_ISREG(entry.attr.st_mode))
-    file_system.contents->prepare_status(*this, node.attributes, /*is_lookup=*/true, entry.attr);
   file_system.nodes.add_reference(std::move(node));
   // The refresher's lookups do not resolve the name in the cluster.
   const TimePoint name_time = is_from_refresher() ? TimePoint{} : start_time;
@@ -169,7 +153,7 @@ fuse_entry_param Request::make_entry(const EntryName& name, Node node) const {
   } else {
     file_system.file_names.add_reference(InodeId{entry.ino}, name, name_time);
   }
-  file_system.contents->record_entry(*this, name, entry);
+  file_system.contents->record_entry(*this, entry);
   return entry;
 }
 
@@ -199,9 +183,7 @@ void Request::reply_entry(const EntryName& name, Node node) const {
 }
 
 void Request::reply_attributes(const Attributes& attributes) const {
-  struct stat status = convert_attributes(attributes, file_system.nodes.record_attributes(attributes));
-  if (S_ISREG(status.st_mode))
-    file_system.contents->prepare_status(*this, attributes, /*is_lookup=*/false, status);
+  const struct stat status = convert_attributes(attributes, file_system.nodes.record_attributes(attributes));
   confirm_ownership(attributes.inode);
   fuse_reply_attr(handle, &status, /*attr_timeout=*/0);
 }

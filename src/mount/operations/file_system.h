@@ -24,11 +24,13 @@
 #include "mount/inode_cache/placeholder_inodes.h"
 #include "mount/inode_cache/rename_sources.h"
 #include "mount/inode_cache/submount_table.h"
-#include "mount/operations/content_path.h"
 #include "mount/operations/directory_stream.h"
 #include "mount/operations/lock_owners.h"
+#include "mount/operations/orphan.h"
 
 namespace fieldlock::mount {
+
+class StorePath;
 
 /// A session connects at its first call.
 struct Sessions {
@@ -63,9 +65,6 @@ struct FileSystem {
   [[nodiscard]] bool serves_several_users() const;
   /// Makes the kernel write back and drop its pages of an open file. A `length` of 0 extends to the end.
   void invalidate_pages(InodeId inode, off_t offset, off_t length);
-  /// Makes the kernel drop its dentries of `removed_files`, so that it forgets those that nothing uses. It
-  /// returns at once.
-  void start_dentry_removal(std::vector<InodeId> removed_files);
   /// Makes the kernel drop the unused dentries of `inode`. Returns false if it lacks that notification.
   bool prune_dentries(InodeId inode);
 
@@ -83,7 +82,7 @@ struct FileSystem {
   std::atomic<std::size_t> pending_create_count = 0;
   const std::chrono::milliseconds call_timeout;
   const std::chrono::milliseconds data_timeout;
-  ContentPath* contents = nullptr;  ///< Set while the session is served.
+  StorePath* contents = nullptr;  ///< Set while the session is served.
   LockOwners lock_owners;
   ScanPredictor scans;
   HandleTable<DirectoryStream> directory_handles;
@@ -147,12 +146,6 @@ struct Request {
   template <class Call>
   [[nodiscard]] Result<typename Call::Reply> try_call_cluster(Call call, const CallOptions& options) const {
     return call_until_deadline(file_system.client, std::move(call), options);
-  }
-
-  /// Calls the cluster as the caller.
-  template <class Call>
-  typename Call::Reply call_cluster(Call call) const {
-    return check_result(try_call_cluster(std::move(call), get_caller_options()));
   }
 
   /// Frees this thread during the call, and continues the request with the nonblocking

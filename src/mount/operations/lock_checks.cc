@@ -28,21 +28,17 @@ bool is_of_calling_process(const Request& request, const LockOwners::Owner& owne
   return thread_id != 0 && is_thread_of(owner.process_id, thread_id);
 }
 
-std::optional<TimePoint> confirm_lease(const Request& request, const LockOwners::Owner& owner) {
+bool confirm_locks(const Request& request, const LockOwners::Owner& owner) {
   if (owner.has_lost_locks) throw_errno(EIO);
   const TimePoint start_time = BootClock::now();
-  if (start_time < owner.confirmed_end_time) return owner.confirmed_end_time;
+  if (start_time < owner.confirmed_end_time) return true;
   const auto duration = wait_for_confirmation<Duration>([&](auto callback) {
     get_locks(request).confirm_locks_async(owner.unlock, request.get_unchecked_options(),
                                            std::move(callback));
   });
-  if (!duration) return std::nullopt;
+  if (!duration) return false;
   request.file_system.lock_owners.set_confirmed_end_time(owner.unlock, start_time + *duration);
-  return start_time + *duration;
-}
-
-bool confirm_locks(const Request& request, const LockOwners::Owner& owner) {
-  return confirm_lease(request, owner).has_value();
+  return true;
 }
 
 void revoke_locks(const Request& request, const FileLock& lock) {
@@ -81,12 +77,6 @@ void check_owners(const Request& request, InodeId inode, const fuse_file_info& i
   }
 }
 
-std::optional<FileLockFence> confirm_fence(const Request& request, const LockOwners::Owner& owner) {
-  return wait_for_confirmation<FileLockFence>([&](auto callback) {
-    get_locks(request).get_fence_async(owner.unlock, request.get_unchecked_options(), std::move(callback));
-  });
-}
-
 void check_file_locks(const Request& request, InodeId inode, const fuse_file_info& info) {
   check_owners(request, inode, info,
                [&](const LockOwners::Owner& owner) { return confirm_locks(request, owner); });
@@ -99,7 +89,6 @@ void check_range_owners(const Request& request, InodeId inode) {
 }
 
 void update_fence(const Request& request, const FileLock& lock) {
-  if (!request.file_system.contents->has_lock_fences()) return;
   RequestLoop::prepare_to_block();
   const Result<LockFence> fence = get_locks(request).get_lock_fence(lock);
   if (fence || has_status(fence, Status::no_locks)) {

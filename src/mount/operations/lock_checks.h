@@ -34,13 +34,8 @@ Result<Value> wait_for_lock_call(Start start) {
 /// Returns whether `info` names `owner`.
 [[nodiscard]] bool is_caller(const LockOwners::Owner& owner, const fuse_file_info& info);
 
-/// Returns the earliest end of the locks of `owner`, if it holds any.
-std::optional<TimePoint> confirm_lease(const Request& request, const LockOwners::Owner& owner);
 /// Returns whether `owner` holds a lock.
 bool confirm_locks(const Request& request, const LockOwners::Owner& owner);
-/// Returns the fence of the locks of `owner`, if it holds any.
-[[nodiscard]] std::optional<FileLockFence> confirm_fence(const Request& request,
-                                                         const LockOwners::Owner& owner);
 
 /// Calls `check_owner`, which returns whether an owner holds a lock, for the owners that have locked `inode`
 /// through the handle of `info` or are its lock owner. If those hold none, the calling process's owners

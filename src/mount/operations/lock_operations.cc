@@ -17,6 +17,7 @@
 #include "fieldlock/file_locks.h"
 #include "mount/caller/caller_state.h"
 #include "mount/operations/lock_checks.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -41,7 +42,7 @@ int get_lock_errno(Status status) {
 /// then releases all of the owner's locks on the file, because their earlier modes are unknown.
 void record_acquisition(const Request& request, const FileLock& lock, std::uint64_t handle) {
   LockOwners& owners = request.file_system.lock_owners;
-  ContentPath& contents = *request.file_system.contents;
+  StorePath& contents = *request.file_system.contents;
   // A close by another thread may have removed the owner during the wait.
   owners.add_owner(lock, handle);
   try {
@@ -77,14 +78,11 @@ void finish_call(const Request& request, const LockCall& call, Status status) {
   const bool is_unlock = call.lock.mode == FileLockMode::unlocked;
   if (status != Status::ok && status != Status::busy)
     request.file_system.lock_owners.set_confirmed_end_time(call.lock, TimePoint::min());
-  LockOutcome outcome{status, call.has_lost_writes};
-  request.file_system.contents->adjust_lock_outcome(request, call.lock, outcome);
   if (is_unlock && request.file_system.lock_owners.has_owner(call.lock)) update_fence(request, call.lock);
   // An unlock that timed out is still sent, before any later lock.
-  if (outcome.status == Status::ok || (is_unlock && status == Status::unknown)) {
+  if (status == Status::ok || (is_unlock && status == Status::unknown)) {
     if (!is_unlock) record_acquisition(request, call.lock, call.handle);
-    if (outcome.has_lost_writes) throw_errno(EIO);
-    request.file_system.contents->record_lock(request, call.lock);
+    if (call.has_lost_writes) throw_errno(EIO);
     return request.reply_ok();
   }
   const bool is_cancelled =
@@ -105,15 +103,14 @@ void wait_for_previous_owner(const Request& request, const FileLock& lock, std::
 void set_lock(const Request& request, const FileLock& lock, std::uint64_t handle, bool should_wait) {
   FileSystem& file_system = request.file_system;
   wait_for_previous_owner(request, lock, handle);
-  ContentPath& contents = *file_system.contents;
-  contents.prepare_lock_call(request, lock, should_wait);
+  StorePath& contents = *file_system.contents;
   // The upgrade of an flock releases it too.
   if (file_system.lock_owners.has_owner(lock) &&
       (lock.mode != FileLockMode::exclusive || lock.kind == FileLockKind::flock)) {
-    contents.publish_writes(request, lock.inode, handle);
+    contents.publish_writes(request, handle);
   }
   const bool has_lost_writes =
-      lock.mode == FileLockMode::unlocked && !contents.defers_write_error(lock) &&
+      lock.mode == FileLockMode::unlocked &&
       file_system.lock_owners.take_write_error(lock, contents.get_error_count(handle));
   if (lock.mode != FileLockMode::unlocked) {
     if (file_system.lock_owners.has_lost_locks(lock)) throw_errno(EIO);
@@ -201,8 +198,7 @@ void close_file_locks(const Request& request, InodeId inode, const fuse_file_inf
   for (const LockOwners::Owner& owner : owners.list_owners(inode)) {
     Result<void> result;
     if (is_caller(owner, info)) {
-      request.file_system.contents->prepare_lock_call(request, owner.unlock, /*should_wait=*/false);
-      request.file_system.contents->publish_writes(request, inode, info.fh);
+      request.file_system.contents->publish_writes(request, info.fh);
       owners.remove_owner(owner.unlock);
       result = wait_for_lock_call<void>([&](auto callback) {
         get_locks(request).set_lock_async(owner.unlock, /*should_wait=*/false,
@@ -230,9 +226,7 @@ void release_file_locks(const Request& request, InodeId inode, const fuse_file_i
   LockOwners& owners = request.file_system.lock_owners;
   for (const LockOwners::Owner& owner : owners.list_owners(inode)) {
     if (!owner.handles.contains(info.fh)) continue;
-    if (owner.handles.size() == 1)
-      request.file_system.contents->prepare_lock_call(request, owner.unlock, /*should_wait=*/false);
-    request.file_system.contents->publish_writes(request, inode, info.fh);
+    request.file_system.contents->publish_writes(request, info.fh);
     owners.remove_handle(owner.unlock, info.fh, [&] {
       get_locks(request).set_lock_async(owner.unlock, /*should_wait=*/false, {},
                                         [](const Result<void>& /*result*/) {});

@@ -131,16 +131,6 @@ void LockOwners::visit_owner(const FileLock& lock, absl::FunctionRef<void(Owner&
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end()) action(owner->second);
 }
 
-auto LockOwners::select_owners(absl::FunctionRef<bool(const Owner&)> is_selected) -> std::vector<Owner> {
-  std::vector<Owner> owners;
-  if (is_empty_) return owners;
-  const std::scoped_lock guard{mutex_};
-  for (const auto& [key, owner] : owners_) {
-    if (is_selected(owner)) owners.push_back(owner);
-  }
-  return owners;
-}
-
 void LockOwners::set_confirmed_end_time(const FileLock& lock, TimePoint time) {
   const std::scoped_lock guard{mutex_};
   if (const auto owner = owners_.find(get_key(lock)); owner != owners_.end())

@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <absl/functional/function_ref.h>
-#include <any>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -33,13 +32,12 @@ class LockOwners {
     pid_t process_id = 0;                             ///< That last locked.
     TimePoint confirmed_end_time = TimePoint::min();  ///< Its locks cannot be lost before this time.
     bool is_description = false;                      ///< It has outlived a close by its process.
-    /// ContentPath::get_error_count when it first acquired a lock under which it may write, or last reported
+    /// StorePath::get_error_count when it first acquired a lock under which it may write, or last reported
     /// one.
     std::optional<std::uint64_t> error_count;
     bool has_acquired = false;
     bool has_lost_locks = false;     ///< This mount has released them without the owner's request.
-    std::optional<LockFence> fence;  ///< While it holds or has lost a lock, if mutations carry fences.
-    std::any content_state;          ///< What the ContentPath keeps for this owner.
+    std::optional<LockFence> fence;  ///< While it holds or has lost a lock.
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -65,8 +63,6 @@ class LockOwners {
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
-  /// Returns the owners on any file for which `is_selected`, which runs under the lock of this table.
-  [[nodiscard]] std::vector<Owner> select_owners(absl::FunctionRef<bool(const Owner&)> is_selected);
   /// Returns an owner for each distinct fence of the process of `thread_id`.
   [[nodiscard]] std::vector<Owner> list_fenced_owners(pid_t thread_id);
 

@@ -11,7 +11,7 @@
 #include "common/protocol/permissions.h"
 #include "mount/caller/caller_state.h"
 #include "mount/operations/file_system.h"
-#include "mount/operations/orphan.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -78,7 +78,7 @@ void reply_with_inode(const Request& request, const EntryName& name, const Resul
     file_system.rename_sources.record_refusal(request.deadline.caller_thread_id);
     return reply_with_placeholder(request, name, reply->attributes);
   }
-  Node node{file_system.contents->include_local_changes(request, reply->attributes), reply->device_number};
+  Node node{reply->attributes, reply->device_number};
   // The inode may be removed before the kernel's next request, which the node must then answer.
   if (node.attributes.type == FileType::symlink) {
     auto link = request.try_call_cluster(Readlink{inode}, request.get_unchecked_options());
@@ -300,8 +300,7 @@ void look_up_cached_name(const Request& request, const EntryName& name) {
     return request.reply_error(ENOENT);
   }
   try {
-    Node node{file_system.contents->include_local_changes(request, check_result(reply).attributes),
-              reply->device_number};
+    Node node{check_result(reply).attributes, reply->device_number};
     preserve_link_count(request, node.attributes, request.is_from_refresher());
     const fuse_entry_param entry = request.make_entry(name, node);
     if (node.attributes.type == FileType::directory) file_system.directories.add_reference(inode, name);

@@ -14,6 +14,7 @@
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
 #include "mount/operations/file_system.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -57,7 +58,7 @@ void handle_mknod(const Request& request, fuse_ino_t directory, const char* name
               .type = type,
               .device_number = device_number,
               .umask = request.get_umask()};
-  if (type == FileType::file) request.file_system.contents->prepare_mknod(call);
+  if (type == FileType::file) call.file_creation = FileCreation::unleased;
   const InodeId inode = change_names(request, call).inode;
   request.reply_entry(EntryName{InodeId{directory}, name},
                       {request.make_new_attributes(inode, type, mode, InodeId{directory}), device_number});
@@ -101,8 +102,7 @@ void handle_link(const Request& request, fuse_ino_t inode, fuse_ino_t directory,
   const CallOptions options = request.get_caller_options();
   const Result<StatReply> reply = request.try_call_cluster(Stat{InodeId{inode}, Groups::simple}, options);
   if (has_status(reply, Status::stale)) throw_errno(ENOENT);
-  Attributes attributes =
-      request.file_system.contents->include_local_changes(request, check_result(reply).attributes);
+  Attributes attributes = check_result(reply).attributes;
   const bool is_checked =
       request.file_system.has_kernel_checks && options.credentials.uid == fuse_req_ctx(request.handle)->uid;
   if (!is_checked && !may_link(options.credentials, attributes)) throw_errno(EPERM);
@@ -158,9 +158,7 @@ void handle_unlink(const Request& request, fuse_ino_t directory, const char* nam
   const InodeId linked_inode = start_unlink(request, make_location(directory, name));
   {
     const absl::Cleanup end{[&] { finish_unlink(request, linked_inode); }};
-    request.file_system.contents->run_removal(request, {InodeId{directory}, name}, [&] {
-      change_names(request, Unlink{make_location(directory, name)});
-    });
+    change_names(request, Unlink{make_location(directory, name)});
   }
   prune_dentries(request, make_location(directory, name));
   request.file_system.file_names.erase_name({InodeId{directory}, name});

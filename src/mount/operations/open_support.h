@@ -1,6 +1,6 @@
 #pragma once
 
-// What the content paths share for the requests that open or create a regular file.
+// Helpers of the requests that open or create a regular file.
 
 #include <fcntl.h>
 

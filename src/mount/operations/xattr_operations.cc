@@ -9,6 +9,7 @@
 #include "common/protocol/attribute_rules.h"
 #include "common/protocol/permissions.h"
 #include "mount/operations/file_system.h"
+#include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -74,19 +75,6 @@ EmptyReply call_orphan(Node& node, const Credentials& credentials, const RemoveX
   return {};
 }
 
-/// Gives the node of a removed file the xattrs of its removal record, which are newer than any that it has.
-void load_final_xattrs(FileSystem& file_system, InodeId inode) {
-  const auto is_needed = [](const Node& node) {
-    return node.attributes.type == FileType::file && !node.has_read_final_xattrs;
-  };
-  if (!file_system.nodes.access_node(inode, is_needed)) return;
-  std::optional<std::vector<Xattr>> final_xattrs = file_system.contents->read_final_xattrs(inode);
-  file_system.nodes.access_node(inode, [&](Node& node) {
-    if (!std::exchange(node.has_read_final_xattrs, true) && final_xattrs)
-      node.xattrs = std::move(final_xattrs);
-  });
-}
-
 template <class Call>
 Call::Reply call_cluster_or_orphan(const Request& request, const Call& call) {
   FileSystem& file_system = request.file_system;
@@ -94,7 +82,6 @@ Call::Reply call_cluster_or_orphan(const Request& request, const Call& call) {
   const CallOptions options = request.get_caller_options();
   auto result = request.try_call_cluster(call, options);
   if (has_status(result, Status::stale)) {
-    load_final_xattrs(file_system, call.location.base);
     return file_system.nodes.access_node(call.location.base, [&](Node& node) {
       if (node.xattrs) return call_orphan(node, options.credentials, call);
       file_system.xattr_prefetch_end_time = BootClock::now() + xattr_prefetch_duration;
@@ -191,10 +178,6 @@ void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name,
   if (is_unsupported_xattr(name)) {
     fuse_reply_err(request.handle, name == capability_xattr_name ? ENODATA : EOPNOTSUPP);
     return;
-  }
-  if (InodeId{inode} == root_inode) {
-    if (const auto value = request.file_system.contents->find_mount_xattr(name))
-      return reply_xattr_bytes(request, *value, max_bytes);
   }
   const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
   if (total == total_xattrs.end())

@@ -90,11 +90,6 @@ bool conflicts_with_writes(const AttributeChange& change) {
 
 }  // namespace
 
-void StorePath::prepare_status(const Request& /*request*/, const Attributes& attributes, bool /*is_lookup*/,
-                               struct stat& status) {
-  status.st_blocks = count_sectors(attributes.size->summary.allocated_bytes);
-}
-
 void StorePath::serve_getattr(const Request& request, InodeId inode, const fuse_file_info* info) {
   const Stat call{inode, Groups::all};
   const CallOptions options = request.get_unchecked_options();

@@ -13,7 +13,7 @@
 
 namespace fieldlock::mount {
 
-/// The Node::content_state of this path: one regular file that the kernel knows. Thread-safe.
+/// The Node::content_state: one regular file that the kernel knows. Thread-safe.
 class StoreFile {
  public:
   explicit StoreFile(std::shared_ptr<page_cache::CachedFile> cached_file) : pages_(std::move(cached_file)) {}

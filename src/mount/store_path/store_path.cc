@@ -69,13 +69,12 @@ OrError<> StorePath::publish_all_files() {
   return {};
 }
 
-std::uint64_t StorePath::negotiate_features(fuse_conn_info& connection) {
+void StorePath::negotiate_features(fuse_conn_info& connection) {
   connection.want |= connection.capable & FUSE_CAP_EXPLICIT_INVAL_DATA;
   connection.max_background = std::numeric_limits<std::uint16_t>::max();
   connection.congestion_threshold = congestion_request_count;
   kernel_.set_zeroing_writeback(connection.proto_minor >= zeroing_writeback_version &&
                                 page_cache::detect_zeroing_writeback().value_or(true));
-  return 0;
 }
 
 void StorePath::add_operations(fuse_lowlevel_ops& operations, SessionHooks& hooks) {
@@ -100,7 +99,7 @@ void StorePath::add_operations(fuse_lowlevel_ops& operations, SessionHooks& hook
   };
 }
 
-struct statvfs StorePath::read_usage(const Request& /*request*/) {
+struct statvfs StorePath::read_usage() {
   struct statvfs usage{};
   if (const auto directory = service_->get_store_directory()) {
     check_call(::statvfs(directory->c_str(), &usage));
@@ -125,7 +124,7 @@ bool StorePath::is_open_for_writing(InodeId inode) {
   return file && file->has_handles(/*only_writable=*/true);
 }
 
-void StorePath::record_entry(const Request& request, const EntryName& /*name*/, fuse_entry_param& entry) {
+void StorePath::record_entry(const Request& request, fuse_entry_param& entry) {
   if (!S_ISREG(entry.attr.st_mode)) return;
   const InodeId inode{entry.ino};
   const auto known_file = file_system_.nodes.access_node(inode, [&](Node& node) {
@@ -149,7 +148,7 @@ void StorePath::prepare_change(const Request& request, InodeId inode) {
 }
 
 // After a timeout, the next holder's refresh asks this mount to publish.
-void StorePath::publish_writes(const Request& request, InodeId /*inode*/, std::uint64_t handle) {
+void StorePath::publish_writes(const Request& request, std::uint64_t handle) {
   std::ignore = get_handle(handle).file->get_pages().publish_changes(FileCaller{request});
 }
 

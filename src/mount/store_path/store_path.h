@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/statvfs.h>
+
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -24,42 +26,53 @@ struct StoreHandle {
 };
 
 /// Keeps contents as immutable objects in the cluster's content store. Its handlers check permissions and
-/// file locks, and leave the kernel's pages and sizes to a page_cache::CachedFile.
-class StorePath final : public ContentPath {
+/// file locks, and leave the kernel's pages and sizes to a page_cache::CachedFile. Methods are thread-safe
+/// and throw std::system_error. `handle` is the `fh` of an open file.
+class StorePath {
  public:
   /// The `fh` of the mount's own descriptors.
   static constexpr std::uint64_t own_handle = 0;
 
   StorePath(FileSystem& file_system, std::unique_ptr<contents::ContentService> service);
-  ~StorePath() override;
+  StorePath(const StorePath&) = delete;
+  StorePath& operator=(const StorePath&) = delete;
+  ~StorePath();
 
   /// Follows the end of the session. Publishes the buffered changes of all files.
   [[nodiscard]] OrError<> publish_all_files();
 
-  std::uint64_t negotiate_features(fuse_conn_info& connection) override;
-  void add_operations(fuse_lowlevel_ops& operations, SessionHooks& hooks) override;
-  struct statvfs read_usage(const Request& request) override;
-  bool is_in_use(InodeId inode) override;
-  bool is_open_for_writing(InodeId inode) override;
-  void prepare_mknod(Create& call) override { call.file_creation = FileCreation::unleased; }
-  Attributes include_local_changes(const Request& /*request*/, const Attributes& attributes) override {
-    return attributes;
-  }
-  void prepare_status(const Request& request, const Attributes& attributes, bool is_lookup,
-                      struct stat& status) override;
-  void record_entry(const Request& request, const EntryName& name, fuse_entry_param& entry) override;
-  void serve_getattr(const Request& request, InodeId inode, const fuse_file_info* info) override;
+  void negotiate_features(fuse_conn_info& connection);
+  /// Adds the handlers that open, read and write files. It follows the addition of all others.
+  void add_operations(fuse_lowlevel_ops& operations, SessionHooks& hooks);
+  [[nodiscard]] struct statvfs read_usage();
+
+  // --- Attributes of regular files.
+
+  [[nodiscard]] bool is_in_use(InodeId inode);
+  [[nodiscard]] bool is_open_for_writing(InodeId inode);
+  /// Precedes a reply with `entry`, of any type, once that has a node. It may change the size.
+  void record_entry(const Request& request, fuse_entry_param& entry);
+  // These two reply. `info` is null for a call without a descriptor.
+  void serve_getattr(const Request& request, InodeId inode, const fuse_file_info* info);
   void serve_setattr(const Request& request, InodeId inode, AttributeChange change,
-                     const fuse_file_info* info) override;
-  void prepare_link_reply(const Request& request, Attributes& attributes) override;
-  void prepare_change(const Request& request, InodeId inode) override;
-  std::uint64_t get_error_count(std::uint64_t handle) override {
+                     const fuse_file_info* info);
+  /// Follows a link. The kernel never discards the `attributes` of that reply.
+  void prepare_link_reply(const Request& request, Attributes& attributes);
+  /// Precedes the reply to a request for security.capability. A cached write, an allocation or a truncation
+  /// follows.
+  void prepare_change(const Request& request, InodeId inode);
+
+  // --- File locks.
+
+  /// Returns a number that rises whenever this mount loses changes to the file.
+  [[nodiscard]] std::uint64_t get_error_count(std::uint64_t handle) {
     return get_handle(handle).file->get_error_count();
   }
-  bool is_writable(std::uint64_t handle) override { return get_handle(handle).is_writable; }
-  void publish_writes(const Request& request, InodeId inode, std::uint64_t handle) override;
-  void refresh_contents(const Request& request, const FileLock& lock, std::uint64_t handle) override;
-  bool has_lock_fences() const override { return true; }
+  [[nodiscard]] bool is_writable(std::uint64_t handle) { return get_handle(handle).is_writable; }
+  /// Precedes the release of a range. It throws nothing: any loss raises the error count.
+  void publish_writes(const Request& request, std::uint64_t handle);
+  /// Follows the acquisition of `lock`, and makes the writes of other mounts visible.
+  void refresh_contents(const Request& request, const FileLock& lock, std::uint64_t handle);
 
   // --- For its handlers.
 
@@ -99,9 +112,7 @@ class StorePath final : public ContentPath {
   TimePoint next_log_time_ = TimePoint::min();
 };
 
-inline StorePath& get_store_path(FileSystem& file_system) {
-  return static_cast<StorePath&>(*file_system.contents);  // NOLINT(*-static-cast-downcast): for its handlers.
-}
+inline StorePath& get_store_path(FileSystem& file_system) { return *file_system.contents; }
 inline StorePath& get_store_path(const Request& request) { return get_store_path(request.file_system); }
 
 /// The waits of a request for its file. They may need further requests of the kernel, and so further threads.

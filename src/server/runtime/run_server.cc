@@ -187,8 +187,13 @@ OrError<> run_server(const std::filesystem::path& config_path) {
                        format_address(config->client_listen_address),
                        format_address(config->peer_listen_address)));
   StorageRecovery recovery{config_path};
-  return run_node(*config, *stored_map, *tls, std::move(*sockets), *data_directory, recovery,
-                  [&] { reload_credentials(config_path, *config, *tls); });
+  return run_node(*config, *stored_map, *tls, std::move(*sockets), *data_directory, recovery, [&] {
+    if (const auto changed = read_server_config(config_path); changed && changed->store && !config->store) {
+      log_info("restarting with the new content store");
+      recovery.restart_process();
+    }
+    reload_credentials(config_path, *config, *tls);
+  });
 }
 
 }  // namespace fieldlock

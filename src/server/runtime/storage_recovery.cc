@@ -43,7 +43,7 @@ StorageRecovery::StorageRecovery(const std::filesystem::path& config_path) {
   restart_thread_ = std::jthread{
       [this, config_path, program_path = std::filesystem::read_symlink("/proc/self/exe", ignored)] {
         wakeup_.acquire();
-        if (!is_damaged_) return;
+        if (!is_restarting_) return;
         // Linux refuses new threads during an exec. That exception must not end the process first.
         std::set_terminate(wait_for_exec);
         execute_server(program_path, config_path);
@@ -56,13 +56,17 @@ StorageRecovery::~StorageRecovery() {
   wakeup_.release();
 }
 
-void StorageRecovery::handle_damage(std::string_view message) {
-  if (!is_damaged_.exchange(true)) {
-    log_error(fmt::format("{}; restarting", message));
+void StorageRecovery::restart_process() {
+  if (!is_restarting_.exchange(true)) {
     exit_if_shutting_down();
     wakeup_.release();
   }
   wait_for_exec();
+}
+
+void StorageRecovery::handle_damage(std::string_view message) {
+  if (!is_restarting_) log_error(fmt::format("{}; restarting", message));
+  restart_process();
 }
 
 void StorageRecovery::handle_deferred_damage(std::string_view message) {

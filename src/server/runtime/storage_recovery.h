@@ -25,6 +25,9 @@ class StorageRecovery final : public StorageFailureHandler {
   /// From now on, a write that waits for space ends the process.
   void begin_shutdown() { is_shutting_down_ = true; }
 
+  /// Executes the program again, as after damage.
+  [[noreturn]] void restart_process();
+
   [[noreturn]] void handle_damage(std::string_view message) override;
   void handle_deferred_damage(std::string_view message) override;
   void wait_for_disk_space(std::string_view message) override;
@@ -33,7 +36,7 @@ class StorageRecovery final : public StorageFailureHandler {
   void exit_if_shutting_down() const;
 
   std::atomic<bool> is_shutting_down_ = false;
-  std::atomic<bool> is_damaged_ = false;
+  std::atomic<bool> is_restarting_ = false;
   std::atomic<TimePoint> next_warning_time_ = TimePoint::min();
   std::counting_semaphore<> wakeup_{0};
   /// The new program inherits the priority and the cores of the thread that executes it.

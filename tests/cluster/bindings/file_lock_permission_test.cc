@@ -1,10 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "client/runtime/cluster_runtime.h"
 #include "cluster/support/take_value.h"
 #include "cluster/support/test_cluster.h"
 #include "fieldlock/file_locks.h"
-#include "mount/directory_path/content_caller.h"
 
 namespace fieldlock {
 namespace {
@@ -35,31 +33,6 @@ TEST(FileLockPermissions, AnOpenFileIsAssertedOnlyWithinTheCertificatesScope) {
     EXPECT_EQ(try_lock(unreachable_file), Status::access_denied);
     EXPECT_EQ(try_lock(public_file), Status::ok);
     EXPECT_EQ(try_lock(removed_file), Status::stale);
-    EXPECT_EQ(try_lock(InodeId{std::to_underlying(removed_file) + 1000}), Status::stale);
-  }
-}
-
-TEST(FileLockPermissions, TheIdOfTheDataDirectoryPermitsRemovedFilesButNoFutureOnes) {
-  const TestCluster cluster{{.server_count = 1}};
-  Client admin = cluster.open_session();
-  const InodeId removed_file = take_value(admin.call(Create{"/removed", 0600})).inode;
-  take_value(admin.call(Unlink{"/removed"}));
-  constexpr DataDirectoryId directory{7};
-  mount::ContentCaller caller{take_value(Cluster::open(cluster.get_client_config_path())), 60s};
-  take_value(
-      caller.call(DirectoryBinding{take_value(caller.call(IdentityRead{})).identity.epoch, directory}));
-
-  for (const Role role : {Role::single_user, Role::compute_node}) {
-    cluster.replace_client_certificate({.role = role, .name = "client", .user = {7, 7}});
-    const Cluster restricted = take_value(Cluster::open(cluster.get_client_config_path()));
-    Cluster::Runtime::get_shared(restricted)->set_data_directory(directory);
-    Client client = take_value(restricted.open_session());
-    const auto try_lock = [&](InodeId inode) {
-      const Result<void> result =
-          FileLocks{client}.set_lock({.inode = inode, .is_open = true}, /*should_wait=*/true);
-      return result ? Status::ok : result.error().status;
-    };
-    EXPECT_EQ(try_lock(removed_file), Status::ok);
     EXPECT_EQ(try_lock(InodeId{std::to_underlying(removed_file) + 1000}), Status::stale);
   }
 }

@@ -1,1 +1,1 @@
-add_test_suite(page_images_test fieldlock_mount)
+add_test_suite(mount_unit_test fieldlock_mount)

@@ -1,16 +1,21 @@
-#include "cli/contents/bases.h"
+#include "cli/migration/bases.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <future>
+#include <map>
+#include <mutex>
 
+#include "cli/maintenance/ancestry.h"
 #include "cli/maintenance/first_counter.h"
+#include "cli/migration/directory_identity.h"
 #include "common/base/expected.h"
 #include "common/config/files.h"
 #include "contents/store/backends/directory_backend.h"
-#include "mount/directory_path/directory_identity.h"
 #include "server/namespace/collection_rows.h"
 #include "server/namespace/extent_maps.h"
 #include "server/namespace/step_applier.h"
@@ -36,6 +41,18 @@ OrError<std::optional<BaseMetadata>> read_metadata(const fs::path& path) {
                         (status.stx_mtime.tv_sec * 1'000'000'000) + status.stx_mtime.tv_nsec};
   if (errno == ENOENT) return std::nullopt;
   return make_file_failure("examine", path);
+}
+
+/// Runs `work` on several threads, and returns one of their errors.
+OrError<> run_on_threads(const std::function<OrError<>()>& work) {
+  // On a network file system, each examined file costs a round trip.
+  constexpr std::size_t thread_count = 16;
+  std::vector<std::future<OrError<>>> futures(thread_count);
+  for (auto& future : futures) future = std::async(std::launch::async, std::cref(work));
+  for (auto& future : futures) {
+    if (OrError<> result = future.get(); !result) return result;
+  }
+  return {};
 }
 
 /// Calls `visit` on several threads, for each regular file of the cut.
@@ -88,7 +105,7 @@ OrError<> write_markers(const fs::path& directory, const BaseOwner& owner) {
   const fs::path object_directory = get_object_directory(directory);
   if (!is_present(object_directory)) {
     if (OrError<> created = create_directory_tree(object_directory); !created) return created;
-    mount::copy_ownership(directory, object_directory, /*with_mode=*/true);
+    copy_ownership(directory, object_directory);
   }
   if (is_present(directory / make_base_marker_name(owner))) return {};
   const std::shared_ptr<StoreBackend> store = open_directory_backend(directory);
@@ -99,6 +116,25 @@ OrError<> write_markers(const fs::path& directory, const BaseOwner& owner) {
     if (!result) return std::unexpected(result.error().message);
   }
   return {};
+}
+
+/// An inode does not record its names, so this reads all entries.
+Task<OrError<>> find_paths(Cut& cut, std::vector<ScrubProblem>& problems) {
+  std::map<InodeId, Target> names;
+  for (const ScrubProblem& problem : problems) names.try_emplace(problem.inode.value_or(InodeId{}));
+  std::vector<InodeId> directories;
+  OrError<> result = co_await cut.read_rows(RowKind::entry, [&](ShardId /*shard*/, const KeyValue& row) {
+    const auto name = names.find(decode<EntryRow>(row.value).value_or(EntryRow{}).inode);
+    if (name == names.end() || !name->second.name.empty()) return;
+    name->second = {directories.emplace_back(parse_inode_key(row.key)), parse_entry_key(row.key).name};
+  });
+  Ancestry ancestry{cut};
+  if (result) result = co_await ancestry.load_ancestors(std::move(directories));
+  for (ScrubProblem& problem : problems) {
+    const Target& name = names[problem.inode.value_or(InodeId{})];
+    problem.path = ancestry.find_path(name.inode, name.name);
+  }
+  co_return result;
 }
 
 /// Drops the problems of files whose base has died since their cut, and adds the paths of the others.
@@ -122,15 +158,29 @@ Task<OrError<>> confirm_problems(MaintenanceSession& session, std::vector<ScrubP
 
 }  // namespace
 
+Task<OrError<bool>> find_bases(MaintenanceSession& session) {
+  std::atomic<bool> has_base = false;
+  const auto check_file = [&](InodeId /*inode*/, const InodeRow& row) -> OrError<> {
+    if (read_map_state(row).base_size == 0) return {};
+    has_base = true;
+    return make_failure("the scan is cancelled");
+  };
+  Cut cut{session};
+  const OrError<> result = co_await cut.run_with_cut([&] { return visit_files(cut, check_file); });
+  if (!result && !has_base) co_return std::unexpected(result.error());
+  co_return has_base.load();
+}
+
 Task<OrError<std::uint64_t>> prepare_bases(MaintenanceSession& session, Client& client, fs::path directory,
-                                           BaseOwner owner) {
+                                           NamespaceIdentity owner) {
   const OrError<bool> has_store = co_await session.query_store_presence();
   if (!has_store) co_return std::unexpected(has_store.error());
   std::atomic<std::uint64_t> recovered_count = 0;
   const auto prepare_file = [&](InodeId inode, const InodeRow& row) -> OrError<> {
     const ContentState& content = row.content;
+    // After a restore, a reserved generation may be a file's contents from after the backup.
     for (std::uint64_t generation = content.last_generation;
-         generation > content.generation &&
+         !owner.is_restored && generation > content.generation &&
          content.last_generation - generation < max_reserved_generation_count;
          --generation) {
       const fs::path path = directory / make_base_name(inode, generation);
@@ -144,11 +194,11 @@ Task<OrError<std::uint64_t>> prepare_bases(MaintenanceSession& session, Client& 
   };
   Cut cut{session};
   OrError<> result = co_await cut.run_with_cut([&] { return visit_files(cut, prepare_file); });
-  if (result) result = write_markers(directory, owner);
+  if (result) result = write_markers(directory, {owner.epoch, owner.namespace_id});
   co_return transform_value(result, [&] { return recovered_count.load(); });
 }
 
-Task<OrError<ContentReport>> check_bases(MaintenanceSession& session, fs::path directory) {
+Task<OrError<ContentReport>> check_bases(MaintenanceSession& session, fs::path directory, bool is_new_epoch) {
   ContentReport report;
   std::mutex report_mutex;
   std::optional<std::int64_t> backup_time_ns;
@@ -184,7 +234,7 @@ Task<OrError<ContentReport>> check_bases(MaintenanceSession& session, fs::path d
           if (row.key == make_key(CollectionRowKind::lineage)) lineage = decode<Lineage>(row.value);
         });
     // Only a backup from before the migration can be older than a base.
-    if (checked && lineage && !lineage->empty() && lineage->back().backup == migration_backup) {
+    if (checked && (is_new_epoch || (lineage && !lineage->empty() && lineage->back().backup == migration_backup))) {
       checked = co_await cut.read_rows(RowKind::identity, [&](ShardId /*shard*/, const KeyValue& row) {
         if (row.key == make_backup_time_key()) backup_time_ns = decode<std::int64_t>(row.value);
       });
@@ -193,7 +243,6 @@ Task<OrError<ContentReport>> check_bases(MaintenanceSession& session, fs::path d
     co_return checked;
   });
   if (result && !report.problems.empty()) result = co_await confirm_problems(session, report.problems);
-  report.problem_count = report.problems.size();
   co_return transform_value(result, [&] { return std::move(report); });
 }
 

@@ -1,1 +1,0 @@
-add_component(mount_directory_path fieldlock_mount_operations)

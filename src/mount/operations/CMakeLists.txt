@@ -1,1 +1,0 @@
-add_component(mount_operations fieldlock_mount_inode_cache)

@@ -1,1 +1,0 @@
-add_component(mount_store_path fieldlock_mount_operations fieldlock_page_cache)
