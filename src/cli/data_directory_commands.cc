@@ -60,7 +60,8 @@ class Migration {
           (!is_recorded || identity->data_directory == own.data_directory))
         return;
     } else if (!inspection_.version_1_certificate && !inspection_.has_buckets) {
-      if (!is_recorded && !(own.is_upgraded && run_job("contents", arguments_, invocation_, find_bases))) return;
+      if (!is_recorded && !(own.is_upgraded && run_job("contents", arguments_, invocation_, find_bases)))
+        return;
       throw CommandError{
           fmt::format("the data directory {} is empty or absent, but the cluster has another one", path_)};
     } else if (own.is_upgraded && !is_recorded &&
@@ -76,20 +77,22 @@ class Migration {
     require_own_namespace();
     if (!has_own_epoch() && inspection_.is_frozen) {
       throw CommandError{fmt::format(
-          "{0} is the frozen data directory of another epoch; restore into a cluster with --store {0}", path_)};
+          "{0} is the frozen data directory of another epoch; restore into a cluster with --store {0}",
+          path_)};
     }
     if (!has_own_epoch() && (inspection_.identity || inspection_.has_buckets)) {
-      throw CommandError{fmt::format(
-          "the data directory {0} is bound to another epoch of the namespace. If this cluster was restored to "
-          "replace the one that uses it, run: fieldlock data-directory bind {0}",
-          path_)};
+      throw CommandError{
+          fmt::format("the data directory {0} is bound to another epoch of the namespace. If this cluster "
+                      "was restored to "
+                      "replace the one that uses it, run: fieldlock data-directory bind {0}",
+                      path_)};
     }
     if (inspection_.identity && !inspection_.is_frozen &&
         !get_value_or_throw(is_recorded_copy(path_, description_.fingerprint, description_.token))) {
-      throw CommandError{
-          fmt::format("the cluster uses another copy of the data directory than {0}. To use this one instead, "
-                      "run: fieldlock data-directory bind {0}",
-                      path_)};
+      throw CommandError{fmt::format(
+          "the cluster uses another copy of the data directory than {0}. To use this one instead, "
+          "run: fieldlock data-directory bind {0}",
+          path_)};
     }
   }
 
@@ -98,7 +101,8 @@ class Migration {
     const NamespaceIdentity& own = description_.identity;
     DataDirectoryId id = own.data_directory;
     if (id == DataDirectoryId{})
-      id = inspection_.identity ? inspection_.identity->data_directory : DataDirectoryId{read_random_seed() | 1U};
+      id = inspection_.identity ? inspection_.identity->data_directory
+                                : DataDirectoryId{read_random_seed() | 1U};
     get_value_or_throw(freeze_identity(path_, {id, own.namespace_id, own.epoch}));
     if (send_call({DirectoryBinding{own.epoch, id}}).identity.data_directory != id)
       throw CommandError{"the cluster was restored or given another data directory during this command"};
@@ -119,7 +123,8 @@ class Migration {
   }
 
   [[nodiscard]] std::string read_authority_certificate() const {
-    return get_value_or_throw(read_client_config(invocation_.get_config_path())).credentials.authority_certificate;
+    return get_value_or_throw(read_client_config(invocation_.get_config_path()))
+        .credentials.authority_certificate;
   }
 
   const std::string path_;
@@ -186,10 +191,12 @@ void prepare_directory(const std::string& path, uid_t server_uid, const Invocati
   Migration migration{path, {.is_quiet = true}, invocation};
   migration.require_own_directory();
   if (!migration.has_data_directory()) return;
-  if (struct stat status{}; server_uid != 0 && ::stat(path.c_str(), &status) == 0 && status.st_uid != server_uid) {
-    throw CommandError{fmt::format(
-        "the servers' uid {} does not own the data directory {}; follow guide/data-directory.md to migrate it",
-        server_uid, path)};
+  if (struct stat status{};
+      server_uid != 0 && ::stat(path.c_str(), &status) == 0 && status.st_uid != server_uid) {
+    throw CommandError{
+        fmt::format("the servers' uid {} does not own the data directory {}; follow guide/data-directory.md "
+                    "to migrate it",
+                    server_uid, path)};
   }
   migration.freeze_directory();
 }
@@ -202,10 +209,11 @@ void adopt_data_directory(const std::string& path, const Invocation& invocation)
   if (!store) {
     const fs::path cluster_directory = fs::canonical(invocation.get_config_path()).parent_path();
     if (const auto configs = read_local_cluster(cluster_directory); !configs) {
-      throw CommandError{fmt::format(
-          "the cluster has no content store, and --data-directory adds one only through the client.toml in the "
-          "directory of a local cluster ({}); see guide/content-store.md",
-          configs.error())};
+      throw CommandError{
+          fmt::format("the cluster has no content store, and --data-directory adds one only through the "
+                      "client.toml in the "
+                      "directory of a local cluster ({}); see guide/content-store.md",
+                      configs.error())};
     }
     get_value_or_throw(add_directory_store(cluster_directory, directory, [&](uid_t server_uid) {
       prepare_directory(path, server_uid, invocation);
@@ -255,7 +263,8 @@ void add_data_directory_commands(CommandLine& command_line) {
        "data-directory bind demo/contents"},
       run_bind, [&](const Command& command, DirectoryArguments& arguments) {
         define_arguments(command, arguments);
-        command.add_flag("--force", arguments.is_forced, "Accept a new directory, or one of another namespace");
+        command.add_flag("--force", arguments.is_forced,
+                         "Accept a new directory, or one of another namespace");
       });
 }
 

@@ -66,10 +66,8 @@ void print_scrub_report(const ScrubReport& report) {
 
 int run_scrub(const MaintenanceArguments& arguments, const Invocation& invocation) {
   // The contents come first, so that a wrong directory is refused at once.
-  const std::optional<ContentReport> contents =
-      arguments.data_directory.transform([&](const std::string& path) {
-        return check_data_directory(path, arguments, invocation);
-      });
+  const std::optional<ContentReport> contents = arguments.data_directory.transform(
+      [&](const std::string& path) { return check_data_directory(path, arguments, invocation); });
   ScrubReport report = run_job("scrub", arguments, invocation, scrub_cluster);
   if (arguments.includes_objects) {
     run_job("objects", arguments, invocation,

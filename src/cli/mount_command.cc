@@ -37,9 +37,8 @@ void add_mount_command(CommandLine& command_line) {
       run_mount_command, [&](const Command& command, MountArguments& arguments) {
         command.add_text("MOUNTPOINT", arguments.mount_point, "An existing directory");
         command.add_config_option(command_line.get_invocation());
-        command.add_text(
-            "--data-directory", arguments.data_directory,
-            "Becomes the content store of a local cluster that has none");
+        command.add_text("--data-directory", arguments.data_directory,
+                         "Becomes the content store of a local cluster that has none");
         command.add_count("--timeout-ms", command_line.get_invocation().timeout_ms,
                           "Timeout of each call (default: 30000, and none for reads, writes and locks)");
       });

@@ -28,14 +28,6 @@ foreach(name IN LISTS names)
   endif()
 endforeach()
 
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS store.txt)
-file(STRINGS store.txt store_names)
-foreach(name IN LISTS store_names)
-  add_test(NAME Reproduction.store.${name} CONFIGURATIONS reproductions COMMAND ${driver} run ${installation} ${name})
-  set_tests_properties(Reproduction.store.${name} PROPERTIES FIXTURES_REQUIRED installation SKIP_RETURN_CODE 77
-                       ENVIRONMENT FIELDLOCK_TEST_STORE=directory LABELS reproduction PROCESSORS 3 TIMEOUT 900)
-endforeach()
-
 # These take about a minute or more, so they start first.
 foreach(name append_read_write_mode fast_large_append_is_torn fsync_size_regression full_disk_aborts_in_rocksdb_log
              idle_client_stranded_by_membership killed_aio_writer_truncates_file lock_deadlock_across_files

@@ -11,7 +11,7 @@ import os
 import signal
 from pathlib import Path
 
-from harness import Deployment, capture_result, check_condition, require_store, run_reproduction, start_process
+from harness import Deployment, capture_result, check_condition, run_reproduction, start_process
 
 
 def change_files(directory: Path, descriptor: int) -> list[object]:
@@ -53,5 +53,4 @@ def run_steps(deployment: Deployment) -> None:
     check_condition(results == [None, None, 4, None], f"after the unlock, the calls gave {results}")
 
 
-require_store()
 run_reproduction(run_steps)

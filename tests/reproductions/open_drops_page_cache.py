@@ -9,7 +9,7 @@ import mmap
 import os
 import sys
 
-from harness import LIBC, Deployment, check_condition, require_store, run_reproduction, start_process
+from harness import LIBC, Deployment, check_condition, run_reproduction, start_process
 
 FILE_SIZE = 64 << 20
 PAGE_COUNT = FILE_SIZE // mmap.PAGESIZE
@@ -36,5 +36,4 @@ def open_mapped_file(deployment: Deployment) -> None:
     check_condition(resident_count >= 0.9 * PAGE_COUNT, f"{resident_count} of {PAGE_COUNT} pages are resident")
 
 
-require_store()
 run_reproduction(open_mapped_file)

@@ -8,7 +8,7 @@ import os
 import sys
 from pathlib import Path
 
-from harness import compare_with_local, require_store
+from harness import compare_with_local
 
 
 def publish_unnamed_file(directory_a: Path, directory_b: Path) -> bytes:
@@ -23,5 +23,4 @@ def publish_unnamed_file(directory_a: Path, directory_b: Path) -> bytes:
     return (directory_b / "result").read_bytes()
 
 
-require_store()
 compare_with_local(publish_unnamed_file)

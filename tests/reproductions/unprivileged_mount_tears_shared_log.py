@@ -5,7 +5,7 @@ Expected: the log has all records in order, and the mount's root lists only the 
 """
 import os
 
-from harness import Deployment, check_condition, require_store, run_reproduction
+from harness import Deployment, check_condition, run_reproduction
 
 
 def run_steps(deployment: Deployment) -> None:
@@ -25,5 +25,4 @@ def run_steps(deployment: Deployment) -> None:
         check_condition(text == b"".join(records), f"the log has {text!r}")
 
 
-require_store()
 run_reproduction(run_steps)

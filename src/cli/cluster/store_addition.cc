@@ -62,8 +62,8 @@ OrError<> add_directory_store(const fs::path& cluster_directory, const fs::path&
     return get_server_config_path(get_server_directory(cluster_directory, std::to_underlying(config.server)));
   };
   // An interrupted or concurrent call has chosen the store if any file names one.
-  const auto configured =
-      std::ranges::find_if(configs->servers, [](const ServerConfig& config) { return config.store.has_value(); });
+  const auto configured = std::ranges::find_if(
+      configs->servers, [](const ServerConfig& config) { return config.store.has_value(); });
   const StoreConfig store =
       configured != configs->servers.end() ? *configured->store : StoreConfig{{store_directory}};
   if (configured == configs->servers.end()) {

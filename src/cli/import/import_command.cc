@@ -32,8 +32,8 @@ int run_import(const ImportArguments& arguments, const Invocation& invocation) {
   TreeWalker walker{invocation, invocation.open_session(), "import", arguments.is_quiet};
   std::optional<StorePublisher> publisher;
   if (has_store) publisher.emplace(walker, invocation);
-  walker.run_task(import_tree(walker, {source, arguments.destination,
-                                       publisher ? &*publisher : nullptr, arguments.is_resumed}));
+  walker.run_task(import_tree(
+      walker, {source, arguments.destination, publisher ? &*publisher : nullptr, arguments.is_resumed}));
   walker.print_summary();
   return walker.get_exit_code();
 }

@@ -335,7 +335,8 @@ class Importer {
         (omits_contents(entry) && !is_imported_without_store(existing)))
       co_return make_conflict();
     if (options_.publisher != nullptr && is_imported_without_store(existing))
-      co_return make_conflict("the copy was imported without a content store, and may lack its contents; import it anew");
+      co_return make_conflict(
+          "the copy was imported without a content store, and may lack its contents; import it anew");
     if (existing.type != FileType::symlink) co_return {};
     const Result<ReadlinkReply> link = co_await walker_.call(Readlink{existing.inode});
     if (!link) co_return std::unexpected(link.error());

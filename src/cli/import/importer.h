@@ -11,7 +11,7 @@ struct ImportOptions {
   std::filesystem::path source_directory;
   Location destination;
   StorePublisher* publisher = nullptr;  ///< Without it, the files get no contents.
-  bool is_resumed = false;  ///< Existing entries are completed instead of refused.
+  bool is_resumed = false;              ///< Existing entries are completed instead of refused.
 };
 
 /// Copies a local tree, and reports each failure to `walker`.

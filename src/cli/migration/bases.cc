@@ -15,6 +15,7 @@
 #include "cli/migration/directory_identity.h"
 #include "common/base/expected.h"
 #include "common/config/files.h"
+#include "common/net/descriptor.h"
 #include "contents/store/backends/directory_backend.h"
 #include "server/namespace/collection_rows.h"
 #include "server/namespace/extent_maps.h"
@@ -234,7 +235,8 @@ Task<OrError<ContentReport>> check_bases(MaintenanceSession& session, fs::path d
           if (row.key == make_key(CollectionRowKind::lineage)) lineage = decode<Lineage>(row.value);
         });
     // Only a backup from before the migration can be older than a base.
-    if (checked && (is_new_epoch || (lineage && !lineage->empty() && lineage->back().backup == migration_backup))) {
+    if (checked &&
+        (is_new_epoch || (lineage && !lineage->empty() && lineage->back().backup == migration_backup))) {
       checked = co_await cut.read_rows(RowKind::identity, [&](ShardId /*shard*/, const KeyValue& row) {
         if (row.key == make_backup_time_key()) backup_time_ns = decode<std::int64_t>(row.value);
       });

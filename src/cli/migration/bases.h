@@ -27,7 +27,9 @@ Task<OrError<std::uint64_t>> prepare_bases(MaintenanceSession& session, Client& 
                                            std::filesystem::path directory, NamespaceIdentity owner);
 
 /// Finds the inodes whose bases are absent or too short, or newer than the backup that the cluster was
-/// restored from. It changes nothing. With `is_new_epoch`, the directory has just been taken from another epoch.
-Task<OrError<ContentReport>> check_bases(MaintenanceSession& session, std::filesystem::path directory, bool is_new_epoch);
+/// restored from. It changes nothing. With `is_new_epoch`, the directory has just been taken from another
+/// epoch.
+Task<OrError<ContentReport>> check_bases(MaintenanceSession& session, std::filesystem::path directory,
+                                         bool is_new_epoch);
 
 }  // namespace fieldlock::cli

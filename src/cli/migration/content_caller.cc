@@ -17,8 +17,8 @@ Result<NamespaceDescription> send_content_call(const Cluster& cluster, const Con
   const TimePoint deadline = BootClock::now() + timeout;
   for (std::uint32_t attempt = 0;; std::this_thread::sleep_for(retry_delay)) {
     const auto server = static_cast<ServerId>(attempt++ % cluster.get_server_count());
-    Result<ResultBody> body =
-        connections.run_task(connections.get_caller().call(server, call, std::min(timeout, max_attempt_timeout)));
+    Result<ResultBody> body = connections.run_task(
+        connections.get_caller().call(server, call, std::min(timeout, max_attempt_timeout)));
     if (const auto* result = body ? std::get_if<ContentResult>(&*body) : nullptr) {
       if (result->status == Status::ok) return std::get<NamespaceDescription>(result->reply);
       body = client::make_error(result->status,

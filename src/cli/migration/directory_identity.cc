@@ -22,8 +22,8 @@ constexpr auto identity_name = "identity.toml";
 constexpr auto version_1_identity_name = "cluster-identity";
 constexpr std::string_view version_1_exclusion = "This directory needs Fieldlock 0.2 or later.\n";
 
-/// Hashes the inode numbers of `directory` and of its identity file, and adds that file's birth time. A copy has
-/// others. Most NFS clients cannot read the birth time.
+/// Hashes the inode numbers of `directory` and of its identity file, and adds that file's birth time. A copy
+/// has others. Most NFS clients cannot read the birth time.
 OrError<DirectoryFingerprint> read_fingerprint(const fs::path& directory) {
   const fs::path path = directory / identity_name;
   struct statx status{};
@@ -89,8 +89,10 @@ OrError<> freeze_identity(const fs::path& directory, const DirectoryIdentity& id
       std::to_underlying(identity.namespace_id), std::to_underlying(identity.epoch));
   OrError<> result = create_directory_tree(directory);
   if (result) result = replace_file(directory / identity_name, text, public_file_mode);
-  // The mounts of release 0.1 read only this file, and delete the contents of every inode that they do not know.
-  if (result) result = replace_file(directory / version_1_identity_name, version_1_exclusion, public_file_mode);
+  // The mounts of release 0.1 read only this file, and delete the contents of every inode that they do not
+  // know.
+  if (result)
+    result = replace_file(directory / version_1_identity_name, version_1_exclusion, public_file_mode);
   return result;
 }
 

@@ -59,7 +59,7 @@ class ContentService::Implementation {
  public:
   Implementation(std::unique_ptr<ContentCalls> calls, StoreLocation location, NamespaceEpoch epoch,
                  const FileOptions& options)
-      : calls_(std::move(calls)), location_(std::move(location)) {
+      : calls_(std::move(calls)), location_(std::move(location)), epoch_(epoch) {
     const auto post = [loop = loop_](Action action) { loop->post(std::move(action)); };
     const LockedLoop::Entry entry{*loop_};
     // The store posts under a mutex of its own, so its actions must not run at once.
@@ -122,6 +122,7 @@ class ContentService::Implementation {
 
   // These need an entry of the loop.
   [[nodiscard]] FileTable& get_table() { return *table_; }  // NOLINT(bugprone-unchecked-optional-access)
+  [[nodiscard]] NamespaceEpoch get_epoch() const { return epoch_; }
   [[nodiscard]] std::shared_ptr<ThreadedFile> get_file(InodeId inode);
   void forget_file(InodeId inode) {
     if (const auto file = files_.find(inode); file != files_.end() && file->second.expired())
@@ -133,6 +134,7 @@ class ContentService::Implementation {
   std::shared_ptr<LockedLoop> loop_ = std::make_shared<LockedLoop>();
   std::unique_ptr<ContentCalls> calls_;
   StoreLocation location_;
+  NamespaceEpoch epoch_;
   std::optional<PostedObjectStore> store_;
   std::optional<FileTable> table_;
   absl::flat_hash_map<InodeId, std::weak_ptr<ThreadedFile>> files_;
@@ -298,6 +300,8 @@ std::shared_ptr<ThreadedFile> ContentService::adopt_created_file(InodeId inode) 
   file->call_file(&ContentFile::adopt_creation);
   return file;
 }
+
+NamespaceEpoch ContentService::get_epoch() const { return implementation_->get_epoch(); }
 
 std::optional<std::filesystem::path> ContentService::get_store_directory() const {
   const StoreLocation& location = implementation_->get_location();

@@ -20,6 +20,7 @@
 #include <optional>
 #include <span>
 
+#include "common/protocol/content_rows.h"
 #include "contents/file/file_types.h"
 #include "fieldlock/client.h"
 
@@ -152,6 +153,7 @@ class ContentService {
   /// set_page_cache before it.
   [[nodiscard]] std::shared_ptr<ThreadedFile> adopt_created_file(InodeId inode);
 
+  [[nodiscard]] NamespaceEpoch get_epoch() const;
   /// Returns the path of a directory store, and nothing for S3.
   [[nodiscard]] std::optional<std::filesystem::path> get_store_directory() const;
 

@@ -70,7 +70,8 @@ std::optional<std::vector<iovec>> list_buffers(pid_t thread_id, std::uint64_t ad
 }
 
 /// Returns nothing unless the io_submit has exactly one write to `inode`.
-std::optional<std::vector<iovec>> list_submitted_buffers(pid_t thread_id, const SystemCall& call, InodeId inode) {
+std::optional<std::vector<iovec>> list_submitted_buffers(pid_t thread_id, const SystemCall& call,
+                                                         InodeId inode) {
   const auto addresses = read_array<std::uint64_t>(thread_id, call.arguments[2], call.arguments[1]);
   if (!addresses) return std::nullopt;
   std::optional<iocb> write;
@@ -83,14 +84,16 @@ std::optional<std::vector<iovec>> list_submitted_buffers(pid_t thread_id, const 
       return std::nullopt;
   }
   if (!write) return std::nullopt;
-  return list_buffers(thread_id, write->aio_buf, write->aio_nbytes, write->aio_lio_opcode == IOCB_CMD_PWRITEV);
+  return list_buffers(thread_id, write->aio_buf, write->aio_nbytes,
+                      write->aio_lio_opcode == IOCB_CMD_PWRITEV);
 }
 
 std::optional<std::vector<iovec>> list_write_buffers(pid_t thread_id, const SystemCall& call, InodeId inode,
                                                      Duration timeout) {
   if (call.number == SYS_io_submit)
     return read_writer_memory(timeout, [=] { return list_submitted_buffers(thread_id, call, inode); });
-  const bool is_vectored = call.number == SYS_writev || call.number == SYS_pwritev || call.number == SYS_pwritev2;
+  const bool is_vectored =
+      call.number == SYS_writev || call.number == SYS_pwritev || call.number == SYS_pwritev2;
   const auto& arguments = call.arguments;
   // A thread can run a request of io_uring while it returns from any system call.
   if ((!is_vectored && call.number != SYS_write && call.number != SYS_pwrite64) ||
@@ -181,7 +184,8 @@ std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inod
                                                    std::size_t byte_count, Duration timeout) {
   const std::optional<SystemCall> system_call = read_system_call(thread_id);
   if (!system_call) return std::nullopt;
-  const auto buffers = list_write_buffers(thread_id, *system_call, inode, std::max(timeout, max_argument_wait));
+  const auto buffers =
+      list_write_buffers(thread_id, *system_call, inode, std::max(timeout, max_argument_wait));
   if (!buffers) return std::nullopt;
   std::vector<char> bytes;
   for (const iovec& buffer : *buffers) {

@@ -41,8 +41,8 @@ struct ThreadState {
 
 [[nodiscard]] std::optional<ThreadState> read_thread_state(pid_t thread_id);
 
-/// Copies `byte_count` bytes of the thread's write to `inode` from its memory. `offset` counts from the first.
-/// `timeout` limits each wait for the lock of its address space.
+/// Copies `byte_count` bytes of the thread's write to `inode` from its memory. `offset` counts from the
+/// first. `timeout` limits each wait for the lock of its address space.
 [[nodiscard]] std::optional<std::vector<char>> read_write_buffer(pid_t thread_id, InodeId inode,
                                                                  std::uint64_t offset, std::size_t byte_count,
                                                                  Duration timeout);

@@ -115,9 +115,8 @@ int InodeRefresher::run_action(State& state, const MountLocator& locator, const 
                                const Action& action) {
   const auto report_failure = [&](std::string_view reason) {
     if (state.has_reported_failure.exchange(true)) return;
-    print_diagnostic("fieldlock",
-                     fmt::format("cannot correct the kernel's mode or owner of inode {}: {}",
-                                 std::to_underlying(refresh.inode), reason));
+    print_diagnostic("fieldlock", fmt::format("cannot correct the kernel's mode or owner of inode {}: {}",
+                                              std::to_underlying(refresh.inode), reason));
   };
   errno = 0;
   const bool has_root = locator.isolate_thread({});
@@ -141,7 +140,7 @@ int InodeRefresher::run_action(State& state, const MountLocator& locator, const 
 
 std::future<int> InodeRefresher::start_thread(Refresh refresh, Action action) {
   std::packaged_task<int()> task{[state = state_, locator = locator_, refresh = std::move(refresh),
-                                      action = std::move(action)]() mutable {
+                                  action = std::move(action)]() mutable {
     const pid_t thread_id = ::gettid();
     std::unique_lock lock{state->mutex};
     refresh.sequence = state->next_sequence++;

@@ -21,8 +21,8 @@ namespace fieldlock::mount {
 
 /// Corrects the mode, the owner and the link count in the kernel's inodes, by system calls on this process's
 /// own mount. The kernel discards a reply to a getattr or a lookup that overlaps a write, an invalidation or
-/// another reply, and no notification sets them. Without CAP_DAC_READ_SEARCH, it finds the inode by its cached
-/// names. Thread-safe.
+/// another reply, and no notification sets them. Without CAP_DAC_READ_SEARCH, it finds the inode by its
+/// cached names. Thread-safe.
 class InodeRefresher {
  public:
   /// A name that the kernel has not cached needs its directory's lock, which the waiting request may hold.
@@ -31,7 +31,8 @@ class InodeRefresher {
   InodeRefresher(const MountLocator& locator, const CachedNames& names) : locator_(locator), names_(names) {}
 
   /// Repeats a getattr until the kernel's mode, uid and gid equal those of a reply, and a file's link count
-  /// is no lower. Returns false if it cannot. It takes no lock of `inode`, and throws EAGAIN if the request must end first.
+  /// is no lower. Returns false if it cannot. It takes no lock of `inode`, and throws EAGAIN if the request
+  /// must end first.
   [[nodiscard]] bool refresh_ownership(InodeId inode, Duration walk_timeout = default_walk_timeout);
 
   /// Returns whether a request of `thread_id` comes from refresh_ownership.

@@ -23,8 +23,8 @@ struct Node {
   Attributes attributes;
   std::uint64_t device_number = 0;
   std::string link_target;
-  std::optional<std::vector<Xattr>> xattrs;  ///< Sorted by name. Absent if unknown.
-  std::shared_ptr<void> content_state;  ///< The StoreFile of a regular file.
+  std::optional<std::vector<Xattr>> xattrs;       ///< Sorted by name. Absent if unknown.
+  std::shared_ptr<void> content_state;            ///< The StoreFile of a regular file.
   std::shared_ptr<ForcedReply> forced_reply;      ///< The latest. The kernel has applied all earlier ones.
   std::uint64_t ownership_version = 0;            ///< Counts the changes of the reported ownership.
   std::uint64_t confirmed_ownership_version = 0;  ///< The latest one that the kernel is known to have.

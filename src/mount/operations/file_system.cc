@@ -20,8 +20,6 @@ namespace {
 
 static_assert(std::to_underlying(root_inode) == FUSE_ROOT_ID);
 
-/// With fewer creates in flight, a mount keeps to one connection. Each directory has one at most.
-constexpr std::size_t min_spread_create_count = 6;
 /// Programs size their buffers by st_blksize, and each write is a request.
 constexpr blksize_t preferred_io_bytes = 128 * 1024;
 
@@ -60,7 +58,7 @@ struct stat convert_attributes(const Attributes& attributes, std::uint64_t devic
   status.st_ctim = convert_time(attributes.get_ctime_ns());
   if (const auto& group = attributes.size) {
     status.st_size = static_cast<off_t>(group->size);
-    status.st_blocks = 
+    status.st_blocks =
         count_sectors(attributes.type == FileType::file ? group->summary.allocated_bytes : group->size);
     status.st_mtim = convert_time(group->mtime_ns);
     status.st_atim = convert_time(group->atime_ns);
@@ -97,11 +95,6 @@ bool FileSystem::prune_dentries(InodeId inode) {
   };
   const PruneNotification notification{.node = inode};
   return ::write(fuse_session_fd(loop.get_session()), &notification, sizeof notification) >= 0;
-}
-
-Client& FileSystem::select_create_client() {
-  if (pending_create_count < min_spread_create_count) return client;
-  return create_clients[create_count++ % create_clients.size()];
 }
 
 CallOptions Request::get_unchecked_options() const {

@@ -36,7 +36,6 @@ class StorePath;
 struct Sessions {
   Client main;
   Client locks;
-  std::vector<Client> creators;
 };
 
 struct Timeouts {
@@ -55,7 +54,6 @@ struct FileSystem {
   FileSystem(Sessions sessions, Timeouts timeouts, std::filesystem::path mount_point)
       : client(std::move(sessions.main)),
         lock_client(std::move(sessions.locks)),
-        create_clients(std::move(sessions.creators)),
         call_timeout(timeouts.call_timeout),
         data_timeout(timeouts.data_timeout),
         locator(std::move(mount_point)) {
@@ -68,18 +66,11 @@ struct FileSystem {
   /// Makes the kernel drop the unused dentries of `inode`. Returns false if it lacks that notification.
   bool prune_dentries(InodeId inode);
 
-  /// A create needs no cache. So a mount with many in flight spreads them over further session servers, where
-  /// they do not delay its lookups.
-  [[nodiscard]] Client& select_create_client();
-
   RequestLoop loop;
   std::atomic<std::size_t> prefetch_count =
       0;  ///< Calls in flight. It outlives `client`, which completes them.
   Client client;
   Client lock_client;  ///< The renewals of file locks queue behind no other calls.
-  std::vector<Client> create_clients;
-  std::atomic<std::size_t> create_count = 0;
-  std::atomic<std::size_t> pending_create_count = 0;
   const std::chrono::milliseconds call_timeout;
   const std::chrono::milliseconds data_timeout;
   StorePath* contents = nullptr;  ///< Set while the session is served.
@@ -153,9 +144,10 @@ struct Request {
   template <class Call, class Handler>
   void call_cluster_async(Call call, CallOptions options, Handler handler) const {
     options.timeout = deadline.get_remaining_time();
-    Client& client = std::same_as<Call, Create> ? file_system.select_create_client() : file_system.client;
     wait_async<typename Call::Reply>(
-        [&](auto callback) { client.execute_async(std::move(call), options, std::move(callback)); },
+        [&](auto callback) {
+          file_system.client.execute_async(std::move(call), options, std::move(callback));
+        },
         std::move(handler));
   }
 

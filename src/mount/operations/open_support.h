@@ -5,7 +5,6 @@
 #include <fcntl.h>
 
 #include <cstdint>
-#include <utility>
 
 #include "common/protocol/permissions.h"
 #include "mount/operations/file_system.h"
@@ -31,18 +30,6 @@ inline void check_file_access(const Request& request, InodeId inode, const CallO
   const auto ownership = request.file_system.nodes.access_node(
       inode, [](const Node& node) { return node.attributes.ownership; });
   if (!has_access(options.credentials, FileType::file, *ownership, access_mask)) throw_errno(EACCES);
-}
-
-/// Like Request::call_cluster_async. It counts the call for FileSystem::select_create_client.
-template <class Handler>
-void call_create_async(const Request& request, Create call, const CallOptions& options, Handler handler) {
-  ++request.file_system.pending_create_count;
-  request.call_cluster_async(
-      std::move(call), options,
-      [handler = std::move(handler)](const Request& completed, const Result<InodeReply>& created) mutable {
-        --completed.file_system.pending_create_count;
-        handler(completed, created);
-      });
 }
 
 }  // namespace fieldlock::mount

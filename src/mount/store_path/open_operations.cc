@@ -91,10 +91,10 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
   const auto creation = std::make_shared<Creation>(
       call, options.credentials, *info, request.make_new_attributes({}, FileType::file, mode, directory),
       get_store_path(request).get_service().begin_creation());
-  call_create_async(request, std::move(call), options,
-                    [creation](const Request& completed, const Result<InodeReply>& created) {
-                      reply_to_create(completed, *creation, created);
-                    });
+  request.call_cluster_async(std::move(call), options,
+                             [creation](const Request& completed, const Result<InodeReply>& created) {
+                               reply_to_create(completed, *creation, created);
+                             });
 }
 
 }  // namespace

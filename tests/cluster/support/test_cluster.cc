@@ -79,8 +79,7 @@ std::filesystem::path ClusterSandbox::get_server_directory(std::uint32_t server)
 TestStore read_test_store_variable() {
   const char* value = std::getenv("FIELDLOCK_TEST_STORE");  // NOLINT(concurrency-mt-unsafe)
   const std::string name = value == nullptr ? "" : value;
-  if (name.empty()) return TestStore::none;
-  if (name == "directory") return TestStore::directory;
+  if (name.empty() || name == "directory") return TestStore::directory;
   if (name == "s3") return TestStore::s3;
   throw std::runtime_error(fmt::format("FIELDLOCK_TEST_STORE is {:?}; expected directory or s3", name));
 }

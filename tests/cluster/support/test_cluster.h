@@ -53,7 +53,7 @@ class ClusterSandbox {
 
 enum class TestStore : std::uint8_t { none, directory, s3 };
 
-/// Returns the store that FIELDLOCK_TEST_STORE names: "directory" or "s3". Without it, there is none.
+/// Returns the store that FIELDLOCK_TEST_STORE names: "directory", which is the default, or "s3".
 [[nodiscard]] TestStore read_test_store_variable();
 
 /// The content store of a cluster in `sandbox`.
