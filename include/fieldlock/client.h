@@ -47,6 +47,8 @@ struct CallOptions {
   std::vector<LockFence> lock_fences{};
   /// Of a read that root makes on behalf of a user: that user, for `fieldlock top` and the fair shares.
   std::optional<std::uint32_t> accounted_uid{};
+  /// The name under which `fieldlock top` counts the call. Servers keep its last 128 bytes.
+  std::shared_ptr<const std::string> job{};
 };
 
 struct ClusterOptions {
@@ -167,6 +169,7 @@ class Client {
  private:
   friend class FileLocks;
   friend class SessionContentCalls;
+  friend class SessionHandover;
 
   template <class Reply>
   static Result<Reply> narrow(Result<AnyReply> result) {

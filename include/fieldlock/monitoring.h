@@ -138,6 +138,7 @@ struct Activity {
   std::vector<ActivityRow<ClientDescription>> clients;
   /// A path whose top is not known starts with "inode:NUMBER".
   std::vector<ActivityRow<std::string>> directories;
+  std::vector<ActivityRow<std::string>> jobs;  ///< Of the calls with CallOptions::job.
 };
 
 /// A report, and the servers whose share is missing from it.

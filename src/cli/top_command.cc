@@ -11,7 +11,7 @@
 namespace fieldlock::cli {
 namespace {
 
-constexpr std::array<std::string_view, 4> dimensions{"operation", "user", "client", "directory"};
+constexpr std::array<std::string_view, 5> dimensions{"operation", "user", "client", "directory", "job"};
 
 struct TopArguments {
   std::vector<std::string> dimensions;  ///< Empty for all.
@@ -72,6 +72,7 @@ class ActivityView {
     visit_table(dimensions[1], "users", activity_.users);
     visit_table(dimensions[2], "clients", activity_.clients);
     visit_table(dimensions[3], "directories", activity_.directories);
+    visit_table(dimensions[4], "jobs", activity_.jobs);
   }
 
   static std::uint64_t get_mean_latency_us(const CallTotals& totals) {
@@ -127,10 +128,10 @@ void parse_dimensions(const std::vector<std::string>& texts, TopArguments& argum
 void add_top_command(CommandLine& command_line) {
   command_line.add_command<TopArguments>(
       command_line.get_app(),
-      {"top", monitoring_section, "Show the load by operation, user, client and directory",
+      {"top", monitoring_section, "Show the load by operation, user, client, directory and job",
        "top\ntop --by user,directory --count 1 --json"},
       run_top, [&](const Command& command, TopArguments& arguments) {
-        command.add_list("--by", "DIMENSION", "Any of operation, user, client, directory (default: all)",
+        command.add_list("--by", "DIMENSION", "Any of operation, user, client, directory, job (default: all)",
                          [&arguments](const auto& texts) { parse_dimensions(texts, arguments); });
         command.add_count("--interval-ms", arguments.interval_ms, "Length of a sample (default: 2000)");
         command.add_count("--count", arguments.sample_count,

@@ -119,6 +119,7 @@ bool CallTable::start(Exchange& exchange, CallContext& call, std::coroutine_hand
     read->accounted_uid = call.accounted_uid;
     exchange.flow.uid = read->get_accounted_uid();
   }
+  exchange.job = call.job ? *call.job : std::string_view{};
   exchange.waiter = waiter;
   exchanges_.emplace_hint(exchanges_.end(), exchange.call.call_id,
                           Entry{&exchange, waiter.address(), exchange.walk, &call});
@@ -195,6 +196,7 @@ void CallTable::send(Exchange& exchange) {
   exchange.frame_number = channel_.get_frame_number();
   context_.record("client.sent_call");
   signatures_.attach_handles(exchange.call);
+  exchange.call.job_number = exchange.job.empty() ? 0 : channel_.announce_job(exchange.job);
   channel_.send(exchange.call);
 }
 

@@ -25,6 +25,7 @@ struct CallContext {
   std::vector<std::uint64_t> reserving_call_ids;  ///< The lookups whose names are reserved.
   std::vector<LockFence> lock_fences;             ///< Of a mutation.
   std::uint32_t accounted_uid = 0;
+  std::shared_ptr<const std::string> job{};
 
   /// Returns whether lookups reserve their names. One stale inode usually means a removal, and two mean that
   /// a name keeps being replaced.
@@ -48,6 +49,7 @@ struct Exchange {
   TimePoint deadline;
   TimePoint stale_time;  ///< Halfway to the deadline.
   CallFlow flow;
+  std::string_view job;                       ///< That of the CallContext.
   bool is_paced = false;                      ///< It waits in the SendPacer.
   TimePoint send_time;                        ///< The end of the backoff.
   std::optional<std::uint64_t> frame_number;  ///< Set while a copy is sent and unanswered.

@@ -63,6 +63,16 @@ bool Channel::ensure_send_window() {
   return false;
 }
 
+std::uint8_t Channel::announce_job(std::string_view name) {
+  name.remove_prefix(name.size() - std::min(name.size(), max_job_name_bytes));
+  if (const auto known = std::ranges::find(job_names_, name); known != job_names_.end())
+    return static_cast<std::uint8_t>(known - job_names_.begin() + 1);
+  const auto job_number = static_cast<std::uint8_t>((announced_job_count_++ % max_job_number) + 1);
+  job_names_.resize(std::min(announced_job_count_, max_job_number));
+  queue_message(JobName{job_number, job_names_[job_number - 1] = name});
+  return job_number;
+}
+
 void Channel::send(const Call& call) {
   const TimePoint now = context_.get_time();
   if (std::holds_alternative<FileLockCall>(call.body))
@@ -111,6 +121,12 @@ void Channel::close() {
   send_frame();
   context_.get_transport().close(*server_);
   forget_server();
+}
+
+void Channel::reconnect() {
+  close();
+  observer_.handle_loss();
+  if (needs_server()) request_server();
 }
 
 void Channel::receive(ServerId server, std::string_view frame) {
@@ -256,6 +272,8 @@ void Channel::forget_server() {
   server_.reset();
   unanswered_call_count_ = 0;
   unconfirmed_bytes_ = 0;
+  job_names_.clear();
+  announced_job_count_ = 0;
   unanswered_renewal_time_.reset();
   isolation_time_.reset();
   timer_.cancel();

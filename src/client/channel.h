@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "client/grant_cache.h"
 #include "client/message_codec.h"
@@ -54,6 +55,8 @@ class Channel {
   /// Returns whether few enough bytes are on their way that a renewal of file locks would not wait long
   /// behind them. If not, it asks the server for a confirmation, and calls handle_open after the answer.
   [[nodiscard]] bool ensure_send_window();
+  /// Returns Call::job_number for the next call. Needs a server.
+  [[nodiscard]] std::uint8_t announce_job(std::string_view name);
   /// Needs a server.
   void send(const Call& call);
   /// Records that the server has started a chained mutation.
@@ -70,6 +73,8 @@ class Channel {
   void set_persistent(bool is_persistent) { is_persistent_ = is_persistent; }
   /// Drops all grants, says Goodbye and closes all connections.
   void close();
+  /// Does that too, and selects a server again if the session needs one.
+  void reconnect();
 
   void receive(ServerId server, std::string_view frame);
   void handle_disconnect(ServerId server, std::string_view reason);
@@ -132,6 +137,8 @@ class Channel {
   bool is_suspended_ = false;                ///< The session is idle, and has given up its lease.
   bool is_persistent_ = false;
   std::function<void(const LeaseRecall&)> recall_handler_;
+  std::vector<std::string> job_names_;  ///< Those that the server knows, by job number less one.
+  std::size_t announced_job_count_ = 0;
   TimePoint timer_deadline_;
   Timer timer_;
 };

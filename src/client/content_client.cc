@@ -107,6 +107,12 @@ void ContentClient::report_open_files() {
   start_reports();
 }
 
+void ContentClient::report_all_open_files() {
+  if (open_files_.empty()) return;
+  for (auto& [inode, file] : open_files_) file.is_new = false;
+  report_open_files();
+}
+
 void ContentClient::close() {
   is_closed_ = true;
   report_timer_.cancel();

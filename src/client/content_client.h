@@ -27,6 +27,8 @@ class ContentClient final : public ContentCalls {
   void add_open_file(InodeId inode) override;
   void remove_open_file(InodeId inode) override;
 
+  /// Reports at once, including the files that were just opened.
+  void report_all_open_files();
   /// Ends the reports and recalls. Later calls fail at once.
   void close();
 

@@ -7,6 +7,7 @@
 
 #include "client/deadlock_search.h"
 #include "client/errors.h"
+#include "client/saved_session.h"
 #include "common/protocol/cluster_map.h"
 
 namespace fieldlock::client {
@@ -183,15 +184,17 @@ Task<Status> FileLockClient::wait_for_lock(LockCall& call) {
   // had returned would make other owners' calls fail with Status::deadlock.
   if (status == Status::busy && context_.get_time() < call.deadline)
     status = (co_await try_change(call, lock.mode, /*is_last_attempt=*/true)).status;
-  if (status != Status::ok && call.is_cancelled) {
-    cancelled_waits_[key] = {call.start_time, {context_.get_scheduler(), max_restart_delay, [this, key] {
-                                                 cancelled_waits_.erase(key);
-                                               }}};
-  }
+  if (status != Status::ok && call.restart_delay != 0s)
+    record_cancelled_wait(key, call.start_time, call.restart_delay);
   call.deadlock_timer.cancel();
   for (LockLease* announcing_lease : call.announcing_leases) announcing_lease->withdraw_wait(call.id);
   lease.end_wait(call.id, status == Status::ok);
   co_return status == Status::busy&& call.is_deadlocked ? Status::deadlock : status;
+}
+
+void FileLockClient::record_cancelled_wait(const WaitKey& key, TimePoint start_time, Duration retention) {
+  cancelled_waits_[key] = {
+      start_time, {context_.get_scheduler(), retention, [this, key] { cancelled_waits_.erase(key); }}};
 }
 
 void FileLockClient::schedule_deadlock_check(LockCall& call, const FileLockWait& wait, Duration delay) {
@@ -246,7 +249,7 @@ void FileLockClient::cancel_wait(std::uint64_t call_id) {
   const auto position = lock_calls_.find(call_id);
   if (position == lock_calls_.end()) return;
   LockCall& call = *position->second;
-  call.is_cancelled = true;
+  call.restart_delay = max_restart_delay;
   call.should_wait = false;
   if (call.poll) call.poll->set(Status::busy);
   set_deadline(call, std::min(call.deadline, context_.get_time() + cancellation_timeout));
@@ -254,6 +257,14 @@ void FileLockClient::cancel_wait(std::uint64_t call_id) {
 
 void FileLockClient::cancel_all_waits() {
   for (const auto& [call_id, call] : lock_calls_) cancel_wait(call_id);
+}
+
+void FileLockClient::interrupt_waits(Duration retention) {
+  for (const auto& [call_id, call] : lock_calls_) {
+    if (!std::exchange(call->should_wait, false)) continue;
+    call->restart_delay = retention;
+    if (call->poll) call->poll->set(Status::busy);
+  }
 }
 
 void FileLockClient::query_locks(const FileLock& lock, const CallOptions& options,
@@ -354,6 +365,35 @@ Task<> FileLockClient::close(Duration timeout) {
   const auto is_releasing = [](const auto& entry) { return entry.second.has_unanswered_requests(); };
   while (call_count_ != 0 || (context_.get_time() < deadline && std::ranges::any_of(leases_, is_releasing)))
     co_await sleep_for(context_.get_scheduler(), state_check_interval);
+  stop_sending();
+}
+
+bool FileLockClient::is_settled() const {
+  return call_count_ == 0 && std::ranges::none_of(leases_, [](const auto& entry) {
+           return entry.second.has_unanswered_requests();
+         });
+}
+
+SavedFileLocks FileLockClient::save_state() const {
+  SavedFileLocks saved;
+  for (const auto& [shard, lease] : leases_) saved.leases.push_back(lease.save_state());
+  for (const auto& [key, wait] : cancelled_waits_) {
+    const auto& [inode, kind, owner, mode, start, length] = key;
+    saved.waits.push_back({{inode, kind}, owner, mode, start, length, wait.start_time});
+  }
+  return saved;
+}
+
+void FileLockClient::restore_state(const SavedFileLocks& saved) {
+  for (const SavedLockLease& lease : saved.leases)
+    leases_.try_emplace(lease.shard, context_, calls_, lease.shard).first->second.restore_state(lease);
+  for (const SavedLockWait& wait : saved.waits) {
+    record_cancelled_wait({wait.file.inode, wait.file.kind, wait.owner, wait.mode, wait.start, wait.length},
+                          wait.start_time, max_restart_delay);
+  }
+}
+
+void FileLockClient::stop_sending() {
   for (auto& [shard, lease] : leases_) lease.stop_sending();
 }
 

@@ -13,6 +13,8 @@
 
 namespace fieldlock::client {
 
+struct SavedFileLocks;
+
 /// The file lock calls of one SessionCore. fieldlock/file_locks.h describes them.
 class FileLockClient {
  public:
@@ -23,6 +25,9 @@ class FileLockClient {
                 Callback<void> callback);
   void cancel_wait(std::uint64_t call_id);
   void cancel_all_waits();
+  /// Ends each wait with Status::busy or with its lock. Unlike a cancellation, it abandons no attempt in
+  /// flight, and a repetition keeps its position until `retention` has passed.
+  void interrupt_waits(Duration retention);
   /// Reports a holder that conflicts with `lock`. If its mode is unlocked, reports all locks of its inode.
   void query_locks(const FileLock& lock, const CallOptions& options, Callback<FileLockReport> callback);
   /// Yields until when the locks last, which is after `min_time` and after the scheduler's time.
@@ -39,13 +44,21 @@ class FileLockClient {
   /// Ends all calls, and releases all locks within `timeout`.
   Task<> close(Duration timeout);
 
+  /// Returns whether no call and no batch is in progress.
+  [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] SavedFileLocks save_state() const;
+  /// Needs a session that has made no lock call.
+  void restore_state(const SavedFileLocks& saved);
+  /// Ends the renewals, and releases nothing.
+  void stop_sending();
+
  private:
   /// A call of set_lock.
   struct LockCall {
     std::uint64_t id = 0;
     FileLock lock;
     bool should_wait = false;
-    bool is_cancelled = false;
+    Duration restart_delay{};  ///< If it is cancelled: the time within which a repetition continues it.
     bool is_deadlocked = false;
     Credentials credentials;
     TimePoint start_time;
@@ -82,6 +95,7 @@ class FileLockClient {
   Task<> check_deadlock(FileLockWait wait, Duration previous_delay);
   void set_deadline(LockCall& call, TimePoint deadline);
   void expire_call(LockCall& call);
+  void record_cancelled_wait(const WaitKey& key, TimePoint start_time, Duration retention);
 
   Task<Result<FileLockReport>> run_query(FileLockQuery query, TimePoint deadline);
   Task<Result<TimePoint>> run_confirmation(FileLock lock, TimePoint min_time, TimePoint deadline);

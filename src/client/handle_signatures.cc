@@ -1,5 +1,8 @@
 #include "client/handle_signatures.h"
 
+#include <algorithm>
+
+#include "client/saved_session.h"
 #include "common/protocol/addressed_inodes.h"
 #include "common/protocol/permissions.h"
 
@@ -59,6 +62,28 @@ void HandleSignatures::release_handle(InodeId inode) {
   const Macs macs = retained->second.macs;
   retained_.erase(retained);
   if (macs != Macs{}) *find_macs(inode, /*should_add=*/true) = macs;
+}
+
+std::vector<SavedSignatures> HandleSignatures::save_state() {
+  std::vector<SavedSignatures> saved;
+  const auto add_entry = [&](InodeId inode, const Macs& macs) {
+    saved.push_back({inode, {macs.begin(), macs.end()}});
+  };
+  // Later entries replace earlier ones.
+  const std::scoped_lock lock{mutex_};
+  for (const auto& [inode, macs] : older_) add_entry(inode, macs);
+  for (const auto& [inode, macs] : recent_) add_entry(inode, macs);
+  for (const auto& [inode, handle] : retained_) add_entry(inode, handle.macs);
+  return saved;
+}
+
+void HandleSignatures::restore_state(const std::vector<SavedSignatures>& saved) {
+  const std::scoped_lock lock{mutex_};
+  if (!saved.empty()) has_signatures_ = true;
+  for (const auto& [inode, saved_macs] : saved) {
+    Macs& macs = *find_macs(inode, /*should_add=*/true);
+    std::copy_n(saved_macs.begin(), std::min(saved_macs.size(), macs.size()), macs.begin());
+  }
 }
 
 }  // namespace fieldlock::client

@@ -12,6 +12,8 @@
 
 namespace fieldlock::client {
 
+struct SavedSignatures;
+
 /// The signatures that servers have issued to one certificate. Thread-safe.
 class HandleSignatures {
  public:
@@ -25,6 +27,10 @@ class HandleSignatures {
   /// See Client::retain_handle.
   void retain_handle(InodeId inode);
   void release_handle(InodeId inode);
+
+  [[nodiscard]] std::vector<SavedSignatures> save_state();
+  /// Must follow the retain_handle of the saved handles that are retained.
+  void restore_state(const std::vector<SavedSignatures>& saved);
 
  private:
   /// Indexed by the access mask divided by write_access. Zero means none.

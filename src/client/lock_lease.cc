@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "client/saved_session.h"
+
 namespace fieldlock::client {
 namespace {
 
@@ -285,6 +287,32 @@ void LockLease::handle_lease_loss() {
     if (change->lock.mode == FileLockMode::unlocked || !change->outcome.is_set())
       queued_changes_.push_front(change);
   }
+}
+
+SavedLockLease LockLease::save_state() const {
+  SavedLockLease saved{shard_, id_, last_sequence_, expiry_time_, renewal_time_};
+  for (const auto& [key, hold] : holds_) {
+    saved.holds.push_back({key.first, key.second, hold.pid, hold.ranges,
+                           closed_range_holds_.contains({key.second, key.first.inode})});
+  }
+  for (const auto& [key, ranges] : lost_ranges_)
+    saved.lost_holds.push_back({key.first, key.second, 0, ranges});
+  return saved;
+}
+
+void LockLease::restore_state(const SavedLockLease& saved) {
+  id_ = saved.id;
+  last_sequence_ = saved.last_sequence + skipped_sequence_count;
+  expiry_time_ = saved.expiry_time;
+  renewal_time_ = saved.renewal_time;
+  for (const SavedLockOwner& hold : saved.holds) {
+    holds_[{hold.file, hold.owner}] = {hold.ranges, hold.pid};
+    if (hold.file.kind != FileLockKind::range) continue;
+    range_holds_.emplace(hold.owner, hold.file.inode);
+    if (hold.is_closed) closed_range_holds_.emplace(hold.owner, hold.file.inode);
+  }
+  for (const SavedLockOwner& hold : saved.lost_holds) lost_ranges_[{hold.file, hold.owner}] = hold.ranges;
+  wake_.set();
 }
 
 }  // namespace fieldlock::client

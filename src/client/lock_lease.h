@@ -15,6 +15,8 @@
 
 namespace fieldlock::client {
 
+struct SavedLockLease;
+
 /// Sends `request` until `deadline`. Without an answer, the status is Status::retry.
 Task<FileLockResult> send_file_lock_call(CallTable& calls, FileLockCall request, TimePoint deadline);
 
@@ -69,6 +71,11 @@ class LockLease {
     return !queued_changes_.empty() || !cancelled_wait_ids_.empty() || is_sending_;
   }
   void stop_sending() { is_stopped_ = true; }
+
+  /// Needs `!has_unanswered_requests()`.
+  [[nodiscard]] SavedLockLease save_state() const;
+  /// Needs a new object.
+  void restore_state(const SavedLockLease& saved);
 
  private:
   using OwnerKey = std::pair<LockedFile, std::uint64_t>;

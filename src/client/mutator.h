@@ -22,6 +22,7 @@ class Mutator {
 
   [[nodiscard]] const ExplicitLocks& get_locks() const { return locks_; }
   [[nodiscard]] std::uint64_t get_last_sequence() const { return sequences_.get_last_sequence(); }
+  void skip_sequences(std::uint64_t last_sequence) { sequences_.skip_to(last_sequence); }
   /// Tells the servers that the session sends no further mutation. None may be in flight.
   void release_all_results();
 

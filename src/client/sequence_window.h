@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -22,6 +23,8 @@ class SequenceWindow {
 
   /// Returns a new sequence number, which stays in the window until it is released.
   [[nodiscard]] std::uint64_t allocate();
+  /// Later numbers exceed `sequence`.
+  void skip_to(std::uint64_t sequence) { last_sequence_ = std::max(last_sequence_, sequence); }
   void release(std::uint64_t sequence);
   /// Releases `sequence` when `pending` is destroyed, on whichever thread.
   void release_with(std::uint64_t sequence, const std::shared_ptr<PendingMutation>& pending);

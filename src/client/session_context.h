@@ -25,6 +25,9 @@ class SessionContext {
   [[nodiscard]] TimePoint get_time() const { return scheduler_.get_time(); }
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
 
+  /// Applies to later connections.
+  void set_client_id(ClientId client) { client_id_ = client; }
+
   void record(std::string_view event) const {
     if (counters_ != nullptr) counters_->record(event);
   }

@@ -8,6 +8,7 @@
 #include "client/content_client.h"
 #include "client/file_lock_client.h"
 #include "client/mutator.h"
+#include "client/saved_session.h"
 #include "common/base/check.h"
 #include "common/base/memory_prefetch.h"
 
@@ -199,6 +200,7 @@ void SessionCore::execute(AnyRequest request, CallOptions options, Callback<AnyR
   CallContext call = state_->start_call(std::move(options.credentials), options.timeout);
   call.lock_fences = std::move(options.lock_fences);
   call.accounted_uid = options.accounted_uid.value_or(0);
+  call.job = std::move(options.job);
   state_->tasks.spawn(state_->run_call(std::move(request), std::move(call), std::move(callback)));
 }
 
@@ -242,6 +244,26 @@ void SessionCore::close(Action on_closed) {
   state_->contents.close();
   state_->calls.abort_all();
   state_->release_locks();
+}
+
+client::SavedSession SessionCore::save_state() const {
+  return {get_client_id(), get_last_sequence(), state_->file_locks.save_state()};
+}
+
+void SessionCore::restore_state(const client::SavedSession& saved) {
+  state_->context.set_client_id(saved.client);
+  state_->mutator.skip_sequences(saved.last_sequence + client::skipped_sequence_count);
+  state_->calls.get_channel().reconnect();
+  state_->file_locks.restore_state(saved.file_locks);
+  state_->contents.report_all_open_files();
+}
+
+void SessionCore::detach_session() {
+  state_->is_closed = true;
+  state_->contents.close();
+  state_->file_locks.stop_sending();
+  state_->calls.abort_all();
+  state_->calls.get_channel().close();
 }
 
 client::FileLockClient& SessionCore::get_file_locks() { return state_->file_locks; }

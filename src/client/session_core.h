@@ -22,6 +22,7 @@ class FileLockClient;
 class GrantCache;
 class HandleSignatures;
 class SelectionLimiter;
+struct SavedSession;
 }  // namespace client
 
 struct SessionCoreOptions {
@@ -71,6 +72,11 @@ class SessionCore {
   /// Completes unfinished calls with `retry` or `unknown`, releases the locks within a bounded time,
   /// sends Goodbye and closes the connection. Then it posts `on_closed`, which may destroy the core.
   void close(Action on_closed);
+
+  // SessionHandover describes these three.
+  [[nodiscard]] client::SavedSession save_state() const;
+  void restore_state(const client::SavedSession& saved);
+  void detach_session();
 
   [[nodiscard]] client::FileLockClient& get_file_locks();
   [[nodiscard]] ContentCalls& get_content_calls();

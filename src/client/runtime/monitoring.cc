@@ -186,10 +186,12 @@ Result<ClusterReport<Activity>> Cluster::sample_activity(std::chrono::millisecon
     append_elements(activity.operations, share.activity.operations);
     append_elements(activity.users, share.activity.users);
     append_elements(activity.clients, share.activity.clients);
+    append_elements(activity.jobs, share.activity.jobs);
     append_elements(targets, share.targets);
   }
   merge_rows(activity.operations);
   merge_rows(activity.users);
+  merge_rows(activity.jobs);
   merge_rows(activity.clients, &ClientDescription::id);
   auto directories = group_by_directory(*runtime_, answers->value.begin()->first, std::move(targets));
   if (!directories) return std::unexpected(directories.error());

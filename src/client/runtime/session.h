@@ -29,6 +29,10 @@ class Client::Session final : private ClientTransport {
   void execute(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback);
   void resend(std::shared_ptr<PendingMutation> pending, std::chrono::milliseconds timeout,
               Callback<AnyReply> callback);
+  /// Runs `action(SessionCore&)` on the I/O thread.
+  void post_to_core(auto action) {
+    actions_.post_action([this, action = std::move(action)]() mutable { action(*core_); });
+  }
   /// Runs `action(client::FileLockClient&)` on the I/O thread.
   void post_to_file_locks(auto action) {
     actions_.post_action([this, action = std::move(action)]() mutable { action(core_->get_file_locks()); });

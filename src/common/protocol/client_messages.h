@@ -217,6 +217,16 @@ struct Call {
   CallBody body;
   std::optional<TimePoint> sent_time;   ///< On the client's clock. `timeout_ms` counts from it.
   std::vector<SignedHandle> handles{};  ///< For inodes that `body` addresses.
+  std::uint8_t job_number = 0;          ///< Of a JobName, or 0.
+};
+
+inline constexpr std::size_t max_job_number = 64;
+inline constexpr std::size_t max_job_name_bytes = 128;
+
+/// Names the job of the connection's following calls with `job_number`, which is 1 to max_job_number.
+struct JobName {
+  std::uint8_t job_number = 0;
+  std::string name;
 };
 
 /// Requests a LeaseUpdate. The library adds it to other traffic, and also uses it to detect a silent server.
@@ -241,7 +251,7 @@ struct ReleaseName {
 struct Receipt {};
 
 using ClientMessage = std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye, ResultRelease,
-                                   ReleaseName, Receipt, SelectVersion>;
+                                   ReleaseName, Receipt, SelectVersion, JobName>;
 
 struct Welcome {
   std::uint64_t name_hash_seed = 0;

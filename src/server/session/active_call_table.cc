@@ -67,6 +67,8 @@ ActiveCall& ActiveCallTable::add_call(Session& session, Call& call, UserLoad& us
   total_weight_ += active.weight;
   ++session.call_count;
   monitor_.begin_call(active.trace, session.client.value_or(ClientId{}), call.body);
+  if (call.job_number < session.job_names.size())
+    monitor_.record_job(active.trace, call.job_number, session.job_names[call.job_number]);
   return active;
 }
 

@@ -229,6 +229,7 @@ void CallExecutor::start_chained_mutation(Session& session, const ActiveCall& lo
   const auto timeout =
       std::chrono::ceil<std::chrono::milliseconds>(lookup.deadline - context_.scheduler.get_time());
   Call call{lookup.call_id, static_cast<std::uint32_t>(timeout.count()), std::move(mutation)};
+  call.job_number = lookup.trace.job_number;
   if (!session.principal.is_unrestricted())
     call.handles = {calls_.get_signer().sign_handle(session.principal.serial, directory, 0)};
   start_call_(session, std::move(call));

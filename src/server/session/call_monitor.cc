@@ -52,6 +52,16 @@ void CallMonitor::begin_call(CallTrace& trace, ClientId client, const CallBody& 
       body);
 }
 
+void CallMonitor::record_job(CallTrace& trace, std::uint8_t job_number, const std::string& name) {
+  trace.job_number = job_number;
+  if (windows_.empty() || name.empty()) return;
+  trace.job_hash = static_cast<std::uint32_t>(std::hash<std::string>{}(name)) | 1U;
+  for (ActivityWindow& window : windows_) {
+    if (window.job_names.size() < decltype(window.jobs)::max_key_count)
+      window.job_names.try_emplace(trace.job_hash, name);
+  }
+}
+
 void CallMonitor::set_target(CallTrace& trace, const Target& target) const {
   trace.inode = target.inode;
   trace.name_size = static_cast<std::uint8_t>(target.name.size());
@@ -80,6 +90,7 @@ void CallMonitor::end_call(CallTrace& trace, Status status) {
     if (trace.uid != unknown_uid) window.users.add(trace.uid, totals);
     window.clients.add(trace.client, totals);
     window.targets.add(trace.inode, totals);
+    if (window.job_names.contains(trace.job_hash)) window.jobs.add(trace.job_hash, totals);
   }
 }
 

@@ -38,6 +38,8 @@ struct CallTrace {
   InodeId inode{};
   std::uint64_t long_name_hash = 0;  ///< Of a name that exceeds the prefix.
   std::uint32_t uid = 0;
+  std::uint32_t job_hash = 0;  ///< 0 unless the call has a job, and began during an ActivityWindow.
+  std::uint8_t job_number = 0;
   OperationIndex operation = 0;
   std::uint8_t name_size = 0;
   std::array<char, max_name_prefix_bytes> name_prefix{};
@@ -50,6 +52,8 @@ struct ActivityWindow {
   ActivityTable<std::uint32_t> users;
   ActivityTable<ClientId> clients;
   ActivityTable<InodeId> targets;
+  ActivityTable<std::uint32_t> jobs;  ///< By CallTrace::job_hash.
+  absl::flat_hash_map<std::uint32_t, std::string> job_names;
 };
 
 /// Measures the calls of one session server.
@@ -62,6 +66,8 @@ class CallMonitor {
 
   /// `body` must be valid.
   void begin_call(CallTrace& trace, ClientId client, const CallBody& body);
+  /// May follow begin_call.
+  void record_job(CallTrace& trace, std::uint8_t job_number, const std::string& name);
   void end_call(CallTrace& trace, Status status);
   void end_call(CallTrace& trace, const ResultBody& result);
 

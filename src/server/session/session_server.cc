@@ -171,6 +171,16 @@ class SessionServer::Components {
     return true;
   }
 
+  bool handle_message(Session& session, JobName& job) {
+    if (job.job_number == 0 || job.job_number > max_job_number || job.name.size() > max_job_name_bytes) {
+      return reject(session, fmt::format("a job needs a number from 1 to {}, and a name of at most {} bytes",
+                                         max_job_number, max_job_name_bytes));
+    }
+    if (job.job_number >= session.job_names.size()) session.job_names.resize(job.job_number + 1);
+    session.job_names[job.job_number] = std::move(job.name);
+    return true;
+  }
+
   bool handle_message(Session& session, Call& call) {
     if (!is_call_permitted(session.principal, call.body)) {
       return reject(session, fmt::format("this request needs an admin certificate, but the role is {}",

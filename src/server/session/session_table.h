@@ -35,6 +35,7 @@ struct Session : LeasedClient {
   TimePoint next_overload_notice_time;
   TimePoint next_redirect_time;
   std::size_t announced_server_count = 0;  ///< Of the latest ServerAddresses.
+  std::vector<std::string> job_names;      ///< By Call::job_number.
   TransitDelay transit_delay;
   std::vector<bool> has_results_by_shard;  ///< Whether the shard has answered a mutation of this session.
 

@@ -44,6 +44,30 @@ TEST_F(TopTest, AttributesCallsToTheirOperationUserClientAndDirectory) {
   EXPECT_THAT(text, Not(HasSubstr("By user")));
 }
 
+TEST_F(TopTest, AttributesCallsToTheirJobBeyondTheJobNumbersOfAConnection) {
+  constexpr int job_count = 100;
+  take_value(admin.call(Mkdir{"/present"}));
+  // Only the calls of the odd jobs fail.
+  const std::jthread load{[&](const std::stop_token& stop) {
+    for (int index = 0; !stop.stop_requested(); index = (index + 1) % job_count) {
+      const CallOptions options{
+          .job = std::make_shared<std::string>(std::string(200, '/') + std::to_string(index))};
+      std::ignore = index % 2 == 0 ? admin.call(Chmod{"/present", 0755}, options).has_value()
+                                   : admin.call(Mkdir{"/present"}, options).has_value();
+    }
+  }};
+  json jobs;
+  require_condition("a sample has several jobs", [&] {
+    jobs = run_json({"top", "--by", "job", "--limit", "100", "--interval-ms", "500"}).at("jobs");
+    return jobs.size() >= 2;
+  });
+  for (const json& job : jobs) {
+    const auto name = job.at("job").get<std::string>();
+    EXPECT_EQ(name.size(), 128);
+    EXPECT_EQ(job.at("error_count") != 0, std::stoi(name.substr(name.rfind('/') + 1)) % 2 == 1) << name;
+  }
+}
+
 TEST_F(TopTest, RejectsBadOptions) {
   EXPECT_THAT(cluster.run_cli({"top", "--by", "host"}).standard_error, HasSubstr("\"host\" is not one of"));
   EXPECT_THAT(cluster.run_cli({"top", "--interval-ms", "0"}).standard_error,

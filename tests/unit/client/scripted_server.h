@@ -66,6 +66,7 @@ class ScriptedServer {
                      [](const ReleaseName&) {},
                      [](const Receipt&) {},
                      [](const SelectVersion&) {},
+                     [](const JobName&) {},
                  },
                  message);
     }

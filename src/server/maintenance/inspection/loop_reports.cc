@@ -98,6 +98,8 @@ ServerActivity summarize_activity(const InspectedLoop& loop, const ActivityWindo
     if (totals.call_count > 0)
       activity.operations.push_back({std::string{operation_names.at(index)}, totals});
   }
+  for (const auto& [hash, totals] : window.jobs.select_top_rows(max_activity_row_count))
+    activity.jobs.push_back({window.job_names.at(hash), totals});
   return {std::move(activity), window.targets.select_top_rows(max_activity_row_count)};
 }
 
@@ -108,11 +110,13 @@ ServerActivity merge_activities(const std::vector<ServerActivity>& activities) {
     append_all(merged.activity.operations, activity.operations);
     append_all(merged.activity.users, activity.users);
     append_all(merged.activity.clients, activity.clients);
+    append_all(merged.activity.jobs, activity.jobs);
     append_all(merged.targets, targets);
   }
   combine_rows(merged.activity.operations);
   combine_rows(merged.activity.users);
   combine_rows(merged.activity.clients, &ClientDescription::id);
+  combine_rows(merged.activity.jobs);
   combine_rows(merged.targets);
   return merged;
 }

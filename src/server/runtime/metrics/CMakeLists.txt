@@ -1,1 +1,1 @@
-add_component(metrics fieldlock_inspection fieldlock_net)
+add_component(metrics fieldlock_exposition fieldlock_inspection)

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/metrics/process_exposition.h"
 #include "server/runtime/metrics/node_exposition.h"
-#include "server/runtime/metrics/process_exposition.h"
 
 namespace fieldlock {
 namespace {

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "common/metrics/http_server.h"
 #include "server/maintenance/inspection/inspector.h"
-#include "server/runtime/metrics/http_server.h"
 
 namespace fieldlock {
 

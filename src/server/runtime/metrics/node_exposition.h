@@ -1,7 +1,7 @@
 #pragma once
 
+#include "common/metrics/exposition_writer.h"
 #include "server/maintenance/inspection/inspector.h"
-#include "server/runtime/metrics/exposition_writer.h"
 
 namespace fieldlock {
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "server/runtime/metrics/exposition_writer.h"
+#include "common/metrics/exposition_writer.h"
 
 namespace fieldlock {
 

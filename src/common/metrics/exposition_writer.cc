@@ -1,4 +1,4 @@
-#include "server/runtime/metrics/exposition_writer.h"
+#include "common/metrics/exposition_writer.h"
 
 namespace fieldlock {
 

@@ -1,4 +1,4 @@
-#include "server/runtime/metrics/process_exposition.h"
+#include "common/metrics/process_exposition.h"
 
 #include <sys/resource.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "server/runtime/metrics/http_server.h"
+#include "common/metrics/http_server.h"
 
 #include <fcntl.h>
 #include <pthread.h>

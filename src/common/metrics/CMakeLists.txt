@@ -1,0 +1,1 @@
+add_component(exposition fieldlock_net)
