@@ -258,6 +258,10 @@ std::expected<OpenedStorage, DataDirectory::OpenFailure> DataDirectory::open_exi
   }
   auto journal = FileJournal::open(path_ / journal_name, poster);
   if (!journal) return std::unexpected(OpenFailure{journal.error(), journal_name});
+  if (is_from_earlier_release()) {
+    if (const auto accepted = accept_store_without_checksums(path_ / store_name); !accepted)
+      return std::unexpected(OpenFailure{accepted.error()});
+  }
   auto store = RocksStore::open(path_ / store_name, poster, store_options_);
   if (!store) return std::unexpected(OpenFailure{store.error(), store_name});
   if (!is_initialized) {

@@ -14,7 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path make_checksum_path(fs::path table_path) { return table_path.replace_extension(".checksums"); }
+fs::path make_checksum_path(fs::path table_path) {
+  return table_path.replace_extension(checksum_file_extension);
+}
 
 std::size_t count_pages(std::uint64_t byte_count) {
   return (byte_count + checksum_page_size - 1) / checksum_page_size;

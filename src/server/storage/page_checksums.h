@@ -17,6 +17,7 @@ namespace fieldlock {
 // checksum of each of its pages. Functions block and throw, except for verify_pages.
 
 inline constexpr std::size_t checksum_page_size = 4096;
+inline constexpr std::string_view checksum_file_extension = ".checksums";
 
 class StoredPageChecksums;
 

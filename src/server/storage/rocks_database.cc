@@ -112,6 +112,7 @@ RocksDatabase::RocksDatabase(const fs::path& directory, rocksdb::Options options
   rocksdb::DB* database = nullptr;
   check_status(rocksdb::DB::Open(options_, directory, &database));
   database_.reset(database);
+  if (fs::remove(directory / acceptance_marker_name)) PosixFile{directory, O_RDONLY | O_DIRECTORY}.sync_all();
   // A full disk may have no block for a new directory.
   fs::create_directory(directory / staging_directory_name);
   for (const fs::directory_entry& entry : fs::directory_iterator{directory / staging_directory_name})

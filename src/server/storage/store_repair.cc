@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <functional>
 #include <string>
@@ -14,6 +15,7 @@
 #include "server/storage/rocks_tuning.h"
 #include "server/storage/storage_exception.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/table_file.h"
 #include "server/storage/table_repair.h"
 
 namespace fieldlock {
@@ -53,7 +55,7 @@ bool repair_tables(const fs::path& directory, bool may_lose_shards) try {
   fs::path unrepaired_path;
   for (const fs::path& path : std::vector<fs::path>{fs::directory_iterator{directory}, {}}) {
     if (!is_table_path(path)) continue;
-    TableRepair repair{path, may_lose_shards ? LostChecksumPolicy::refuse : LostChecksumPolicy::recompute};
+    TableRepair repair{path};
     if (!repair.is_repairable() || (!may_lose_shards && !repair.get_lost_shards().empty())) {
       unrepaired_path = path;
       continue;
@@ -152,6 +154,18 @@ std::expected<void, OpenError> finish_store_repair(const fs::path& directory) {
   return catch_open_error([&] {
     fs::remove(directory / damage_marker_name);
     fs::remove(directory / repairing_marker_name);
+    sync_directory(directory);
+  });
+}
+
+std::expected<void, OpenError> accept_store_without_checksums(const fs::path& directory) {
+  return catch_open_error([&] {
+    const auto is_checksum_file = [](const fs::directory_entry& entry) {
+      return entry.path().extension() == checksum_file_extension;
+    };
+    if (!fs::exists(directory) || std::ranges::any_of(fs::directory_iterator{directory}, is_checksum_file))
+      return;
+    std::ignore = PosixFile{directory / acceptance_marker_name, O_WRONLY | O_CREAT};
     sync_directory(directory);
   });
 }

@@ -21,6 +21,10 @@ namespace fieldlock {
 /// Lets the store open again. The caller must have durably recorded the result of repair_store.
 [[nodiscard]] std::expected<void, OpenError> finish_store_repair(const std::filesystem::path& directory);
 
+/// Lets the next open compute the page checksums of all tables, if the store has none, as in release 0.1.0.
+[[nodiscard]] std::expected<void, OpenError> accept_store_without_checksums(
+    const std::filesystem::path& directory);
+
 /// Returns the shards that a repair has left incomplete, and that are not erased yet. Throws.
 [[nodiscard]] std::set<ShardId> read_incomplete_shards(const std::filesystem::path& directory);
 

@@ -9,7 +9,6 @@
 #include <memory>
 #include <system_error>
 
-#include "server/storage/shard_blocks.h"
 #include "server/storage/table_format.h"
 #include "server/storage/table_verifier.h"
 
@@ -36,9 +35,9 @@ PageChecksumBuilder compute_checksums(const PosixFile& table) {
 
 }  // namespace
 
-TableFile::TableFile(const std::filesystem::path& path, LostChecksumPolicy policy)
+TableFile::TableFile(const std::filesystem::path& path)
     : path_(path), file_(path, O_RDONLY), size_(file_.get_size()) {
-  if (is_table_path(path)) checksums_ = open_checksums(policy);
+  if (is_table_path(path)) checksums_ = open_checksums();
   // A lookup needs one block, and RocksDB reads ahead by itself in scans and compactions.
   ::posix_fadvise(file_.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
 }
@@ -48,7 +47,7 @@ void TableFile::prefetch_bytes(std::uint64_t offset, std::size_t byte_count) con
                   POSIX_FADV_WILLNEED);
 }
 
-PageChecksums TableFile::open_checksums(LostChecksumPolicy policy) const {
+PageChecksums TableFile::open_checksums() const {
   const std::optional<TableMetadata> metadata = read_table_metadata(file_);
   if (!metadata) throw_damage("corrupt table metadata");
   const std::uint64_t table_id = metadata->get_table_id();
@@ -56,9 +55,13 @@ PageChecksums TableFile::open_checksums(LostChecksumPolicy policy) const {
   // The checksums come first, so that they cover no change that follows the verification.
   const PageChecksumBuilder builder = compute_checksums(file_);
   if (const auto damage = find_table_damage(file_, *metadata)) throw_damage(*damage);
-  if (policy == LostChecksumPolicy::refuse && find_table_shards(*metadata)) {
+  if (!std::filesystem::exists(path_.parent_path() / acceptance_marker_name)) {
     const auto stored = StoredPageChecksums::read_file(path_, size_);
-    if (!stored || !builder.is_confirmed_by(*stored, table_id)) throw_damage("the page checksums are lost");
+    if (!stored || !builder.is_confirmed_by(*stored, table_id)) {
+      throw_damage(fmt::format(
+          "the page checksums are lost (to accept the table without them, create the file {} beside it)",
+          acceptance_marker_name));
+    }
   }
   builder.store_checksums(path_, table_id, PosixFile::FullDiskPolicy::retry);
   if (auto checksums = PageChecksums::open(path_, size_, table_id)) return std::move(*checksums);

@@ -15,20 +15,17 @@ namespace fieldlock {
 inline constexpr std::string_view staging_directory_name = "staging";
 inline constexpr std::string_view received_directory_name = "received";
 
-/// What to do with a table that seems intact, but whose page checksums are lost. No other check finds a block
-/// of another table that has the same keys and sizes.
-enum class LostChecksumPolicy : std::uint8_t {
-  refuse,     ///< It is damage, unless the table is of a release that may have written no checksums.
-  recompute,  ///< For a server without replicas.
-};
+/// While a store has this file, a table that seems intact gets new page checksums in place of lost ones.
+/// Otherwise that loss is damage, because no other check finds a block of another table with the same keys
+/// and sizes. A successful open of the store deletes the file.
+inline constexpr std::string_view acceptance_marker_name = "ACCEPT-TABLES";
 
 /// A file that RocksDB reads at random offsets. Every read of a table is verified. Methods throw
 /// std::system_error, with EIO for damage.
 class TableFile {
  public:
   /// Verifies all of a table that has no valid page checksums, and then stores them.
-  explicit TableFile(const std::filesystem::path& path,
-                     LostChecksumPolicy policy = LostChecksumPolicy::refuse);
+  explicit TableFile(const std::filesystem::path& path);
 
   /// Blocks. Returns the count of bytes read, which is less than the size of `buffer` only at the file's end.
   [[nodiscard]] std::size_t read_at(std::uint64_t offset, std::span<char> buffer) const;
@@ -38,7 +35,7 @@ class TableFile {
   void prefetch_bytes(std::uint64_t offset, std::size_t byte_count) const;
 
  private:
-  [[nodiscard]] PageChecksums open_checksums(LostChecksumPolicy policy) const;
+  [[nodiscard]] PageChecksums open_checksums() const;
   [[nodiscard]] std::optional<std::size_t> read_verified(std::uint64_t offset, std::span<char> buffer,
                                                          PageChecksums::FileReader read_bytes) const;
   [[noreturn]] void throw_damage(std::string_view description) const;

@@ -11,6 +11,7 @@
 
 #include "server/storage/shard_blocks.h"
 #include "server/storage/store_keys.h"
+#include "server/storage/table_file.h"
 
 namespace fieldlock {
 namespace {
@@ -67,7 +68,7 @@ std::set<ShardId> list_shards_between(std::string_view previous_separator, std::
 
 }  // namespace
 
-TableRepair::TableRepair(const std::filesystem::path& path, LostChecksumPolicy policy)
+TableRepair::TableRepair(const std::filesystem::path& path)
     : path_(path),
       file_(path, O_RDWR),
       size_(file_.get_size()),
@@ -86,11 +87,11 @@ TableRepair::TableRepair(const std::filesystem::path& path, LostChecksumPolicy p
   if (!checksums_ || !checksums_->belongs_to_table(table_id_)) {
     // Opening verifies the table, and writes its checksums.
     has_found_damage_ = ignore_unreadable_data([&] {
-      const TableFile table{path, policy};
+      const TableFile table{path};
       return true;
     });
     // The table may be unfinished output too. If it is part of the store, the next open refuses it.
-    is_repairable_ = has_found_damage_ || (!checksums_ && policy == LostChecksumPolicy::refuse);
+    is_repairable_ = has_found_damage_ || !checksums_;
     return;
   }
   for (std::uint64_t index = 0; index < checksums_->get_page_count(); ++index) {

@@ -9,7 +9,6 @@
 
 #include "common/base/ids.h"
 #include "server/storage/page_checksums.h"
-#include "server/storage/table_file.h"
 #include "server/storage/table_format.h"
 
 namespace fieldlock {
@@ -22,8 +21,7 @@ inline constexpr std::string_view rewriting_marker_prefix = "REWRITING-";
 class TableRepair {
  public:
   /// Reads every page, and restores those that lack one bit, and a damaged checksum file.
-  explicit TableRepair(const std::filesystem::path& path,
-                       LostChecksumPolicy policy = LostChecksumPolicy::refuse);
+  explicit TableRepair(const std::filesystem::path& path);
 
   /// Returns whether the constructor found damage that this class can remove.
   [[nodiscard]] bool has_found_damage() const { return has_found_damage_; }

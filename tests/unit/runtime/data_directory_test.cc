@@ -183,6 +183,26 @@ TEST_F(DataDirectoryTest, CopiesTheOnlyCopyIfThatLosesNoShard) {
   EXPECT_EQ(count_damaged_directories(), 1);
 }
 
+TEST_F(DataDirectoryTest, RefusesAnOnlyCopyWithLostPageChecksumsUntilTheOperatorAcceptsIt) {
+  config.cluster_map.failure_tolerance = 0;
+  write_shards(3);
+  std::size_t deleted_count = 0;
+  for (const auto& file :
+       std::vector<std::filesystem::path>{std::filesystem::directory_iterator{path / "store"}, {}})
+    deleted_count += file.extension() == ".checksums" && std::filesystem::remove(file) ? 1 : 0;
+  ASSERT_GT(deleted_count, 0U);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    const auto storage = open_storage();
+    ASSERT_FALSE(storage);
+    EXPECT_THAT(storage.error(), HasSubstr("create the file ACCEPT-TABLES"));
+  }
+  EXPECT_EQ(count_damaged_directories(), 0);
+
+  ASSERT_TRUE(replace_file(path / "store/ACCEPT-TABLES", "", public_file_mode));
+  EXPECT_EQ(open_storage().value().store.recovered.size(), 3U);
+  EXPECT_FALSE(std::filesystem::exists(path / "store/ACCEPT-TABLES"));
+}
+
 TEST_F(DataDirectoryTest, DiscardsNothingIfARepairFailsWithoutDamage) {
   write_record();
   write_shards(3);

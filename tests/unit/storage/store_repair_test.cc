@@ -14,6 +14,7 @@
 #include "server/storage/store_keys.h"
 #include "server/storage/store_salvage.h"
 #include "server/storage/stored_shards.h"
+#include "server/storage/table_file.h"
 #include "server/storage/table_format.h"
 #include "server/storage/table_repair.h"
 #include "unit/storage/store_fixture.h"
@@ -176,20 +177,24 @@ TEST_F(StoreRepairTest, ACorruptFilterLosesNothing) {
   ASSERT_EQ(repair_store(store, false).value(), Shards{});
   // As tests/reproductions/cleared_filter_fails_verification.py.
   for (const fs::path& name : table_names) delete_page_checksums(store / name);
+  ASSERT_TRUE(accept_store_without_checksums(store));
   ASSERT_EQ(repair_store(store, false).value(), Shards{});
   expect_store_without({});
 }
 
-TEST_F(StoreRepairTest, OnlyAServerWithoutReplicasKeepsATableWhoseChecksumsAreLost) {
+TEST_F(StoreRepairTest, ATableWhoseChecksumsAreLostIsDamageUntilItIsAccepted) {
   write_original(4, 1000);
   reset_store();
   delete_page_checksums(store / table_names.back());
+  ASSERT_TRUE(accept_store_without_checksums(store)) << "it has no effect beside other checksums";
   const auto opened = catch_open_error([&] { const RocksDatabase database{store, make_options()}; });
   ASSERT_FALSE(opened);
   EXPECT_EQ(opened.error().kind, OpenError::Kind::damaged);
-  EXPECT_FALSE(repair_store(store, true));
+  for (const bool may_lose_shards : {true, false}) EXPECT_FALSE(repair_store(store, may_lose_shards));
+  std::ignore = PosixFile{store / acceptance_marker_name, O_WRONLY | O_CREAT};
   ASSERT_EQ(repair_store(store, false).value(), Shards{});
   expect_store_without({});
+  EXPECT_FALSE(fs::exists(store / acceptance_marker_name));
 }
 
 TEST_F(StoreRepairTest, UnfinishedOutputWithoutChecksumsDoesNotFailARepair) {
@@ -201,13 +206,17 @@ TEST_F(StoreRepairTest, UnfinishedOutputWithoutChecksumsDoesNotFailARepair) {
   expect_store_without({});
 }
 
-TEST_F(StoreRepairTest, ATableOfAnEarlierReleaseNeedsNoChecksums) {
+TEST_F(StoreRepairTest, ATableOfAnEarlierReleaseNeedsNoChecksumsOnlyInItsFirstOpen) {
   rocksdb::Options options = make_options();
   options.table_properties_collector_factories.clear();
   write_original(4, 1000, options);
   reset_store();
   for (const fs::path& name : table_names) delete_page_checksums(store / name);
-  expect_store_without({});
+  ASSERT_TRUE(accept_store_without_checksums(store));
+  const auto open_store = [&] { const RocksDatabase database{store, make_options()}; };
+  ASSERT_TRUE(catch_open_error(open_store));
+  delete_page_checksums(store / table_names.back());
+  EXPECT_FALSE(catch_open_error(open_store));
 }
 
 TEST_F(StoreRepairTest, ACorruptChecksumFileLosesNothing) {

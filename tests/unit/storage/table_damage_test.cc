@@ -25,9 +25,9 @@ using testing::HasSubstr;
 constexpr ShardId shard{1};
 
 /// Returns the error of opening and reading the table at `path`, or an empty string.
-std::string read_table(const fs::path& path, LostChecksumPolicy policy = LostChecksumPolicy::recompute) try {
+std::string read_table(const fs::path& path) try {
   std::string bytes(fs::file_size(path), '\0');
-  EXPECT_EQ(TableFile(path, policy).read_at(0, bytes), bytes.size());
+  EXPECT_EQ(TableFile{path}.read_at(0, bytes), bytes.size());
   return {};
 } catch (const std::system_error& error) {
   EXPECT_EQ(error.code(), std::errc::io_error);
@@ -93,9 +93,14 @@ class TableDamageTest : public StorageFixture {
     overwrite_file(path, offset, {static_cast<char>(~PosixFile{path, O_RDONLY}.read_all().at(offset))});
   }
 
+  static void discard_checksums_and_accept(const fs::path& table_path) {
+    delete_page_checksums(table_path);
+    std::ignore = PosixFile{table_path.parent_path() / acceptance_marker_name, O_WRONLY | O_CREAT};
+  }
+
   /// Copies each of `blocks` over each other one of its size, in a table without page checksums.
   static void expect_each_copy_is_damage(const fs::path& path, const std::vector<BlockHandle>& blocks) {
-    delete_page_checksums(path);
+    discard_checksums_and_accept(path);
     int copy_count = 0;
     for (const BlockHandle& target : blocks) {
       const std::string original = read_stored_block(path, target);
@@ -174,20 +179,18 @@ TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherEntriesOfItsKeyRangeIsDam
 TEST_F(TableDamageTest, WithCorruptChecksumsABlockWithOtherValuesIsDamage) {
   const fs::path path = write_table("old.sst", make_uniform_pairs(100, 'n'));
   flip_checksum_bits(path, 4);
-  ASSERT_EQ(read_table(path, LostChecksumPolicy::refuse), "");
+  ASSERT_EQ(read_table(path), "");
 
   copy_first_block(write_table("other.sst", make_uniform_pairs(100, 'o')), path);
   flip_checksum_bits(path, 4);
-  EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
+  EXPECT_THAT(read_table(path), HasSubstr("the page checksums are lost"));
 }
 
-TEST_F(TableDamageTest, WithoutChecksumsOnlyTheRefusalStopsABlockWithOtherValues) {
+TEST_F(TableDamageTest, WithoutChecksumsABlockWithOtherValuesIsDamage) {
   const fs::path path = write_table("old.sst", make_uniform_pairs(100, 'n'));
   copy_first_block(write_table("other.sst", make_uniform_pairs(100, 'o')), path);
   delete_page_checksums(path);
-  EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
-  // A known issue of the README: a server without replicas accepts the block.
-  EXPECT_EQ(read_table(path, LostChecksumPolicy::recompute), "");
+  EXPECT_THAT(read_table(path), HasSubstr("the page checksums are lost"));
 }
 
 TEST_F(TableDamageTest, ACorruptChecksumFileConfirmsItsTableByItsChecksumsOrByTheirHash) {
@@ -195,10 +198,10 @@ TEST_F(TableDamageTest, ACorruptChecksumFileConfirmsItsTableByItsChecksumsOrByTh
   const std::size_t hash_offset = fs::file_size(get_directory() / "new.checksums") - 1;
   for (const std::size_t offset : {std::size_t{0}, hash_offset}) {
     flip_checksum_bits(path, offset);
-    EXPECT_EQ(read_table(path, LostChecksumPolicy::refuse), "") << offset;
+    EXPECT_EQ(read_table(path), "") << offset;
   }
   for (const std::size_t offset : {std::size_t{0}, hash_offset}) flip_checksum_bits(path, offset);
-  EXPECT_THAT(read_table(path, LostChecksumPolicy::refuse), HasSubstr("the page checksums are lost"));
+  EXPECT_THAT(read_table(path), HasSubstr("the page checksums are lost"));
 }
 
 // A false report would make every server of an upgraded cluster discard its store.
@@ -227,7 +230,7 @@ TEST_F(TableDamageTest, WithoutChecksumsEveryIntactTableIsAccepted) {
     apply_checkpoints(database, checkpoints, [](ShardId /*shard*/, std::string_view /*key*/) {});
     if (index % 3 == 0) ASSERT_TRUE(database.compact_all_tables());
     for (const fs::path& path : list_files(".sst")) {
-      delete_page_checksums(path);
+      discard_checksums_and_accept(path);
       ASSERT_EQ(read_table(path), "") << "index " << index;
     }
   }
