@@ -34,9 +34,11 @@ class RoundClock {
 
   [[nodiscard]] bool is_round_due() const { return scheduler_.get_time() >= next_round_time_; }
 
-  void record_round(Duration interval) {
+  /// The round takes `share` of a token.
+  void record_round(Duration interval, double share = 1) {
     const TimePoint earliest_time = scheduler_.get_time() - (burst_round_count - 1) * interval;
-    next_round_time_ = std::max(next_round_time_, earliest_time) + interval;
+    next_round_time_ =
+        std::max(next_round_time_, earliest_time) + std::chrono::duration_cast<Duration>(interval * share);
   }
 
   /// Wakes the loop at the first round from `time` on. The host flushes after every run of the scheduler.

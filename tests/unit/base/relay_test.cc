@@ -263,6 +263,15 @@ TEST(RoundClock, AllowsABurstAndThenWakesItsLoopAtTheNextRound) {
   EXPECT_EQ(scheduler.get_next_deadline(), scheduler.get_time() + 2ms);
 }
 
+TEST(RoundClock, APartialRoundTakesItsShareAndKeepsTheBurst) {
+  Scheduler scheduler;
+  RoundClock clock{scheduler};
+  for (int index = 0; index < 4; ++index) clock.record_round(2ms, 0.25);
+  int round_count = 0;
+  for (; clock.is_round_due(); ++round_count) clock.record_round(2ms);
+  EXPECT_EQ(round_count, RoundClock::burst_round_count - 1);
+}
+
 TEST_F(RelayTest, RejectsAFalseOriginAnUnknownDestinationAndNesting) {
   start_servers();
   Server& relay = servers[first_relay];
