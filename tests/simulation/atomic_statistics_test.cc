@@ -226,6 +226,71 @@ TEST_P(AtomicStatisticsTest, ALinkCountsWithTheBytesThatItInheritedBeforeItsUnli
   EXPECT_TRUE(later_answers.contains({0, 0}));
 }
 
+TEST_P(AtomicStatisticsTest, ARenameToAnAbsentNameInTheDirectoryNeedsNoSecondRound) {
+  start_readers();
+  ClientProcess& writer = clients.front();
+  const std::uint64_t prepare_count = world.get_counters().get("txn.prepare_sent");
+  for (std::size_t index = 0; index < 40; ++index) {
+    const std::string path = fmt::format("/target/source{}", index);
+    ASSERT_TRUE(execute(writer, Create{path}).result);
+    ASSERT_TRUE(execute(writer, Rename{path, fmt::format("/target/destination{}", index)}).result);
+  }
+  is_finished = true;
+  world.run_for(1s);
+  EXPECT_GT(world.get_counters().get("txn.prepare_sent"), prepare_count + 10);
+  EXPECT_EQ(world.get_counters().get("gather.changes_requested"), 0U);
+}
+
+// The source's shard keeps counting the renamed file, and the destination's subtracts the replaced one.
+TEST_P(AtomicStatisticsTest, ANewSourceCountsOnlyWithTheReplacingRenameThatFreedItsName) {
+  ClientProcess& writer = clients.front();
+  ASSERT_TRUE(execute(writer, Create{"/target/0"}).result);
+  start_readers();
+  for (std::size_t index = 0; index < 60; ++index) {
+    const std::string destination = fmt::format("/target/{}", index);
+    const std::string source = fmt::format("/target/{}", index + 1);
+    ASSERT_TRUE(execute(writer, Create{source}).result);
+    world.run_for(100ms);
+    const Network::Host late_host = draw_late_host();
+    delay_gathers(late_host);
+    ASSERT_TRUE(execute(clients[1 + late_host], Rename{source, destination}).result);
+    ASSERT_TRUE(execute(clients[1 + late_host], Create{source}).result);
+    world.run_for(100ms);
+    ASSERT_TRUE(execute(writer, Unlink{destination}).result);
+    world.run_for(100ms);
+  }
+  is_finished = true;
+  world.run_for(5s);
+  using Answer = decltype(answers)::value_type;
+  EXPECT_EQ(answers, (std::set{Answer{1, 0}, Answer{2, 0}}));
+}
+
+// The unlink is local if the rename has moved the name to the shard of its inode.
+TEST_P(AtomicStatisticsTest, AnUnlinkCountsOnlyWithTheLinkThatARenameHasMoved) {
+  start_readers();
+  for (std::size_t index = 0; index < 100; ++index) {
+    const Network::Host late_host = draw_late_host();
+    ClientProcess& writer = clients[1 + late_host];
+    const std::string source = fmt::format("/target/source{}", index);
+    const std::string destination = fmt::format("/target/destination{}", index);
+    ASSERT_TRUE(execute(writer, Create{"/target/other"}).result);
+    world.run_for(100ms);
+    const std::size_t record_count = history.records.size();
+    delay_gathers(late_host);
+    ASSERT_TRUE(execute(writer, Link{get_source_path(index), source}).result);
+    ASSERT_TRUE(execute(writer, Rename{source, destination}).result);
+    ASSERT_TRUE(execute(writer, Unlink{destination}).result);
+    world.run_for(100ms);
+    for (const HistoryRecord& record : history.records | std::views::drop(record_count)) {
+      if (!std::holds_alternative<Stat>(record.request)) continue;
+      ASSERT_GE(std::get<StatReply>(record.result.value()).attributes.dirstat.value().file_count, 1U);
+    }
+    ASSERT_TRUE(execute(writer, Unlink{"/target/other"}).result);
+  }
+  is_finished = true;
+  world.run_for(5s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Commits, AtomicStatisticsTest,
                          testing::Values(Variant{}, Variant{.uses_last_agent = true},
                                          Variant{.uses_two_rounds = true}, Variant{.has_crashes = true},

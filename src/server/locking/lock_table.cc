@@ -112,6 +112,15 @@ bool LockOwner::can_acquire(std::span<const LockRequest> requests) const {
   });
 }
 
+bool LockOwner::can_apply_now(std::span<const LockRequest> requests) const {
+  return std::ranges::all_of(requests, [&](const LockRequest& request) {
+    if (can_acquire({&request, 1})) return true;
+    return request.key.get_group() == Groups::ownership && request.mode == LockMode::shared &&
+           request.intent == LockIntent::none &&
+           table_.find_prepared_writer(request.key, table_.prepare_sequence_) == nullptr;
+  });
+}
+
 void LockOwner::add_hold(const LockKey& key, LockTable::Lock& lock, LockMode mode) {
   check(lock.admits(mode), "the holders of a lock are compatible");
   lock.mode = mode;

@@ -114,6 +114,10 @@ class LockOwner {
   [[nodiscard]] bool holds_any() const { return !held_.empty(); }
   /// Returns whether each lock is held already, or has no conflicting holder and no waiter.
   [[nodiscard]] bool can_acquire(std::span<const LockRequest> requests) const;
+  /// Returns whether a plan with these locks may take effect at once, without holding them. Unlike
+  /// can_acquire, it lets a read of ownership overtake every writer that is not prepared. That delays no
+  /// writer, and a chmod that waits for transactions would otherwise queue all changes of its directory.
+  [[nodiscard]] bool can_apply_now(std::span<const LockRequest> requests) const;
   /// Requires can_acquire.
   void acquire_now(std::span<const LockRequest> requests);
   /// Waits in the lock's queue, which is FIFO by the `start_time` of each whole operation,

@@ -101,6 +101,15 @@ struct Delegation {
   bool is_applied = false;
 };
 
+/// One shard's steps of a cross-shard transaction.
+struct CrossShardShare {
+  TransactionId transaction;
+  bool is_committed = false;  ///< ShardNamespace::on_committed_steps has run for the steps.
+  /// The transaction renames within a directory to an absent name, whose shard lacks the inode. It changes no
+  /// count, and any later removal of that name is a cross-shard transaction too.
+  bool is_count_neutral = false;
+};
+
 /// One shard's share of the namespace, during one term of its leader.
 struct ShardNamespace {
   const ClusterMap& cluster_map;
@@ -148,10 +157,9 @@ struct ShardNamespace {
   /// acknowledged before this change is durable.
   std::function<void(Workspace& workspace, std::span<const Step> steps, std::int64_t time_ns)>
       on_committed_steps;
-  /// Precedes the commit of `workspace`, which applies this shard's steps of the cross-shard transaction
-  /// `id`. `is_committed` tells whether on_committed_steps has run for them.
-  std::function<void(Workspace& workspace, const TransactionId& id, bool is_committed)> on_cross_shard_steps =
-      [](Workspace& /*workspace*/, const TransactionId& /*id*/, bool /*is_committed*/) {};
+  /// Precedes the commit of `workspace`, which applies `share`.
+  std::function<void(Workspace& workspace, const CrossShardShare& share)> on_cross_shard_steps =
+      [](Workspace& /*workspace*/, const CrossShardShare& /*share*/) {};
   /// Returns whether the owner of the fence holds a file lock on the inode, as of the latest change.
   std::function<bool(InodeId, const FileLockFence&)> holds_file_lock;
   /// Takes a LockFence::lease of this shard, and answers as of the latest change.

@@ -48,7 +48,8 @@ std::vector<const ContributionChange*> select_with_dependencies(
 CrossShardChangeLog::CrossShardChangeLog(Scheduler& scheduler, ShardNamespace& space)
     : scheduler_(scheduler), space_(space) {
   // An earlier authority may have applied a transaction until now.
-  bucket_change_times_.fill(scheduler.get_time() - 1ns);
+  const TimePoint time = scheduler.get_time() - 1ns;
+  buckets_.fill({time, time});
 }
 
 void CrossShardChangeLog::DirectoryLog::drop_first_entry() {
@@ -61,25 +62,27 @@ void CrossShardChangeLog::DirectoryLog::drop_first_local_entry() {
   local_entries.pop_front();
 }
 
-TimePoint& CrossShardChangeLog::get_bucket_change_time(InodeId directory) {
+CrossShardChangeLog::Bucket& CrossShardChangeLog::get_bucket(InodeId directory) {
   constexpr std::uint64_t fibonacci_multiplier = 0x9e3779b97f4a7c15;
-  return bucket_change_times_[(std::to_underlying(directory) * fibonacci_multiplier) >>
-                              (64 - bucket_bit_count)];
+  return buckets_[(std::to_underlying(directory) * fibonacci_multiplier) >> (64 - bucket_bit_count)];
 }
 
-void CrossShardChangeLog::record_transaction(Workspace& workspace, const TransactionId& transaction) {
+void CrossShardChangeLog::record_transaction(Workspace& workspace, const CrossShardShare& share) {
   ++change_count_;
   workspace.mark_cross_shard();
   for (const PartChange& part_change : workspace.get_part_changes()) {
     const InodeId directory = part_change.directory;
-    get_bucket_change_time(directory) = scheduler_.get_time();
+    Bucket& bucket = get_bucket(directory);
+    bucket.change_time = scheduler_.get_time();
+    if (!share.is_count_neutral) bucket.count_change_time = bucket.change_time;
     const auto position = logs_.find(directory);
     if (position == logs_.end()) continue;
     DirectoryLog& log = position->second;
     if (!log.entries.empty() && log.entries.back().number == change_count_) continue;
     ContributionChange change = sum_changes(workspace.get_part_changes(), directory);
     if (change.inodes.empty()) continue;
-    change.transaction = transaction;
+    change.transaction = share.transaction;
+    if (!share.is_count_neutral) log.count_change_time = scheduler_.get_time();
     const Contribution before = Workspace{space_}.read_part(directory).value_or(PartRow{}).contribution;
     const Contribution after = workspace.read_part(directory).value_or(PartRow{}).contribution;
     if (after.mtime_version != before.mtime_version) {
@@ -107,11 +110,12 @@ void CrossShardChangeLog::record_local_changes(std::span<const PartChange> part_
 
 ChangeCursor CrossShardChangeLog::make_cursor(InodeId directory, std::uint64_t part_change_count) {
   ChangeCursor cursor{space_.state.get_term(), change_count_, part_change_count, scheduler_.get_time(),
-                      get_bucket_change_time(directory)};
+                      get_bucket(directory).count_change_time};
   if (const auto position = logs_.find(directory); position != logs_.end()) {
     DirectoryLog& log = position->second;
-    log.last_read_time = cursor.read_time;
-    cursor.last_change_time = log.entries.empty() ? log.unlogged_change_time : log.entries.back().time;
+    // The log ends once the directory has only local and count-neutral changes.
+    if (log.count_change_time + log.retention >= cursor.read_time) log.last_read_time = cursor.read_time;
+    cursor.last_change_time = log.count_change_time;
   }
   return cursor;
 }
@@ -121,7 +125,8 @@ ContributionChanges CrossShardChangeLog::list_changes(const ContributionChangesR
   const auto [position, is_new] = logs_.try_emplace(request.directory);
   DirectoryLog& log = position->second;
   if (is_new) {
-    log.unlogged_change_time = get_bucket_change_time(request.directory);
+    log.unlogged_change_time = get_bucket(request.directory).change_time;
+    log.count_change_time = get_bucket(request.directory).count_change_time;
     log.unlogged_part_change_count = space_.part_change_count;
   }
   log.last_read_time = scheduler_.get_time();

@@ -24,8 +24,8 @@ class CrossShardChangeLog {
  public:
   CrossShardChangeLog(Scheduler& scheduler, ShardNamespace& space);
 
-  /// Precedes the commit of `workspace`, which applies this shard's steps of `transaction`.
-  void record_transaction(Workspace& workspace, const TransactionId& transaction);
+  /// Precedes the commit of `workspace`, which applies `share`.
+  void record_transaction(Workspace& workspace, const CrossShardShare& share);
   void record_local_changes(std::span<const PartChange> part_changes);
   /// Returns the cursor of a contribution that includes every transaction recorded so far, and the local
   /// changes up to `part_change_count`.
@@ -44,6 +44,12 @@ class CrossShardChangeLog {
     ContributionChange change;
   };
 
+  /// Times after which no transaction has changed the part of a directory in one hash bucket.
+  struct Bucket {
+    TimePoint change_time;
+    TimePoint count_change_time;  ///< Ignores count-neutral transactions.
+  };
+
   struct DirectoryLog {
     void drop_first_entry();
     void drop_first_local_entry();
@@ -52,18 +58,18 @@ class CrossShardChangeLog {
     std::deque<Entry> local_entries;
     std::uint64_t unlogged_part_change_count = 0;  ///< Each local change after this count has an entry.
     TimePoint unlogged_change_time;                ///< Each change after this time has an entry.
+    TimePoint count_change_time;                   ///< As in Bucket, but of this directory.
     TimePoint last_read_time;
     Duration retention{};  ///< Of an entry, and of the log after its last read.
   };
 
-  [[nodiscard]] TimePoint& get_bucket_change_time(InodeId directory);
+  [[nodiscard]] Bucket& get_bucket(InodeId directory);
   void expire_entries();
 
   Scheduler& scheduler_;
   ShardNamespace& space_;
   std::uint64_t change_count_ = 0;
-  /// By a hash of the directory: a time after which no transaction has changed its part.
-  std::array<TimePoint, std::size_t{1} << bucket_bit_count> bucket_change_times_;
+  std::array<Bucket, std::size_t{1} << bucket_bit_count> buckets_;
   std::map<InodeId, DirectoryLog> logs_;
   Timer expiry_timer_;
 };

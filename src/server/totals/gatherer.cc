@@ -30,10 +30,10 @@ Gatherer::Gatherer(ServerContext context, Router& router, ShardNamespace& space,
       space_(space),
       list_prepared_contributors_(std::move(list_prepared_contributors)),
       wait_for_acknowledged_changes_(std::move(wait_for_acknowledged_changes)) {
-  space.on_cross_shard_steps = [this](Workspace& workspace, const TransactionId& id, bool is_committed) {
+  space.on_cross_shard_steps = [this](Workspace& workspace, const CrossShardShare& share) {
     // A cursor counts each applied transaction as included. The snapshots account for the committed ones.
-    if (!is_committed) snapshots_.drop_snapshots(workspace);
-    change_log_.record_transaction(workspace, id);
+    if (!share.is_committed) snapshots_.drop_snapshots(workspace);
+    change_log_.record_transaction(workspace, share);
   };
   space.on_local_part_changes = std::bind_front(&CrossShardChangeLog::record_local_changes, &change_log_);
 }
@@ -112,7 +112,7 @@ Task<std::optional<Gatherer::Contributions>> Gatherer::read_all_contributions(In
 
 // Each read has waited for the transactions that any shard had applied when the gather started. So one that
 // only some contributions include was applied there after the start, and the second round waits until the
-// other shards have applied it too.
+// other shards have applied it too. A count-neutral one matters only as a dependency of another.
 Task<bool> Gatherer::complete_transactions(InodeId directory, Contributions& contributions) {
   auto& contributors = contributions.row.contributors;
   const std::vector<ContributionChangesRead>& reads = contributions.change_reads;

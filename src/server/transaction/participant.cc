@@ -165,7 +165,7 @@ Task<PrepareResult> Participant::decide_as_last_agent(const PrepareRequest& requ
     co_return result;
   }
   if (!is_repeated) {
-    space_.on_cross_shard_steps(workspace, request.transaction, false);
+    space_.on_cross_shard_steps(workspace, {request.transaction});
     workspace.commit();
     barrier_.record_writes(request.client, request.work.locks, false);
   }
@@ -279,7 +279,7 @@ Task<> Participant::finish(TransactionId id, Decision decision) {
     workspace.erase(make_key(RowKind::prepared, id));
     if (decision == Decision::commit) {
       space_.on_committed_steps(workspace, work->steps, work->time_ns);
-      space_.on_cross_shard_steps(workspace, id, true);
+      space_.on_cross_shard_steps(workspace, {id, /*is_committed=*/true, is_plain_insertion(work->steps)});
     }
     workspace.commit();
     if (decision == Decision::commit)

@@ -36,6 +36,11 @@ std::optional<InodeId> find_counted_directory(const Step& step) {
 
 }  // namespace
 
+bool is_plain_insertion(std::span<const Step> steps) {
+  const auto* put = steps.size() == 1 ? std::get_if<PutEntryStep>(&steps.front()) : nullptr;
+  return put != nullptr && !put->is_counted && !put->is_replacement;
+}
+
 void PreparedCounts::add_branch(const TransactionId& id, const std::shared_ptr<Branch>& branch,
                                 std::span<const Step> steps) {
   for (const Step& step : steps) {

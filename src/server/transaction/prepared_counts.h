@@ -12,6 +12,10 @@
 
 namespace fieldlock {
 
+/// Returns whether `steps` are the destination's share of a rename to an absent name in the same directory,
+/// whose inode is on another shard. No gather waits for them, and they lock no inode.
+[[nodiscard]] bool is_plain_insertion(std::span<const Step> steps);
+
 /// The prepared transactions of one shard that matter to gathers, by directory.
 ///
 /// A change of a link can move bytes in any directory. The gathers of all directories therefore share their

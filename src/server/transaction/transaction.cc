@@ -1,6 +1,7 @@
 #include "server/transaction/transaction.h"
 
 #include "server/locking/issuer/ordered_reservations.h"
+#include "server/transaction/prepared_counts.h"
 
 #include <algorithm>
 #include <iterator>
@@ -32,13 +33,6 @@ bool is_observable(const PrepareRequest& request) {
   return !request.queries.empty() || std::ranges::any_of(request.work.locks, [](const LockRequest& lock) {
     return lock.intent != LockIntent::none;
   });
-}
-
-/// Returns whether `work` is the destination's share of a rename to an absent name in the same directory. No
-/// gather waits for it, and it locks no inode.
-bool is_plain_insertion(const RemoteWork& work) {
-  const auto* put = work.steps.size() == 1 ? std::get_if<PutEntryStep>(&work.steps.front()) : nullptr;
-  return put != nullptr && !put->is_counted && !put->is_replacement;
 }
 
 PreparedRow make_staged_row(Planner& plan, RecordResultStep result_step, InodeId unlinked_inode) {
@@ -220,7 +214,8 @@ std::optional<Vote> Transaction::check_local_locks() {
   const bool is_blocked = environment_.barrier.is_blocked(plan_.get_workspace(), client_, locks);
   if (!plan_.get_workspace().is_complete()) return std::nullopt;
   // The other transaction may change the facts, and with them the keys to recall.
-  if (!local_locks_.can_acquire(locks)) return Vote::conflict;
+  if (!(is_local ? local_locks_.can_apply_now(locks) : local_locks_.can_acquire(locks)))
+    return Vote::conflict;
   if (is_blocked) return Vote::needs_recall;
   // A local plan takes effect before anything else runs, so it need not enter the lock table.
   if (!is_local) local_locks_.acquire_now(locks);
@@ -381,8 +376,11 @@ void Transaction::decide() {
   if (is_committed_)
     environment_.space.on_committed_steps(plan_.get_workspace(), plan_.get_local_steps(),
                                           plan_.get_time_ns());
+  const bool is_plain_rename = std::ranges::all_of(
+      plan_.get_remote_work(), [](const auto& element) { return is_plain_insertion(element.second.steps); });
   if (!plan_.get_remote_work().empty())
-    environment_.space.on_cross_shard_steps(plan_.get_workspace(), get_id(), is_committed_);
+    environment_.space.on_cross_shard_steps(plan_.get_workspace(),
+                                            {get_id(), is_committed_, is_plain_rename});
   plan_.get_workspace().commit();
   environment_.barrier.record_writes(client_, plan_.get_locks(), is_committed_ && predates_recovery_);
   if (has_last_agent_) {
@@ -391,7 +389,6 @@ void Transaction::decide() {
     return;
   }
   std::vector<ShardId> participants;
-  bool is_deferrable = acquisition_ == Acquisition::try_first;
   for (const auto& [shard, work] : plan_.get_remote_work()) {
     check(id_ && (is_committed_ || prepared_work_.contains(shard)),
           "every participant has prepared before the decision");
@@ -399,11 +396,11 @@ void Transaction::decide() {
     if (work.steps.empty() && !is_committed_) continue;
     participants.push_back(shard);
     contacted_shards_.erase(shard);
-    is_deferrable = is_deferrable && is_plain_insertion(work);
   }
   if (participants.empty()) return;
   const TransactionId id = get_id();
-  environment_.coordinator.commit(id, std::move(participants), is_deferrable);
+  environment_.coordinator.commit(id, std::move(participants),
+                                  is_plain_rename && acquisition_ == Acquisition::try_first);
   for (const ShardId shard : std::exchange(contacted_shards_, {}))
     environment_.coordinator.release(id, shard);
   id_.reset();

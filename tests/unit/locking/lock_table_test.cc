@@ -48,6 +48,27 @@ TEST(LockKey, TheGlobalOrderIsMoveLayoutsNamesInodes) {
   EXPECT_EQ(std::ranges::adjacent_find(keys, std::greater_equal{}), keys.end());
 }
 
+TEST_F(LockTableTest, OnlyAPreparedWriterStopsAnImmediateReadOfOwnership) {
+  const LockKey key = LockKey::for_group(InodeId{5}, Groups::ownership);
+  const auto can_apply = [&](const LockRequest& request) { return third.can_apply_now({&request, 1}); };
+  ASSERT_TRUE(try_acquire(first, {key, shared}));
+  TaskScope tasks;
+  tasks.spawn(second.acquire_in_order({key, exclusive}));
+  EXPECT_FALSE(try_acquire(third, {key, shared}));
+  EXPECT_TRUE(can_apply({key, shared}));
+  EXPECT_FALSE(can_apply({key, shared, LockIntent::hold_shared}));
+  EXPECT_FALSE(can_apply({key, exclusive}));
+
+  first.release_all();
+  ASSERT_TRUE(second.holds({key, exclusive}));
+  EXPECT_TRUE(can_apply({key, shared}));
+  second.mark_prepared();
+  EXPECT_FALSE(can_apply({key, shared}));
+
+  ASSERT_TRUE(try_acquire(fourth, {high_key, exclusive}));
+  EXPECT_FALSE(can_apply({high_key, shared}));
+}
+
 TEST_F(LockTableTest, VisitsLocksInTheOrderOfTheirKeys) {
   std::list<LockOwner> owners;
   for (std::uint64_t number = 20; number > 0; --number) {

@@ -1,0 +1,63 @@
+// A chmod of a hot directory waits for the renames that its home shard coordinates.
+
+#include <gtest/gtest.h>
+
+#include "history/checker.h"
+#include "simulation/directed_cluster.h"
+
+namespace fieldlock::simulation {
+namespace {
+
+class DirectoryChmodTest : public testing::Test, public DirectedCluster {
+ protected:
+  /// Sends the requests of `make_request` one after another, and counts them in `count`.
+  void repeat_calls(ClientProcess& client, std::size_t& count, std::function<AnyRequest()> make_request) {
+    ++count;
+    client.execute(make_request(), {{}, 30s}, [=, this, &client, &count](const HistoryRecord& record) {
+      ASSERT_TRUE(record.result);
+      if (!is_finished) repeat_calls(client, count, make_request);
+    });
+  }
+
+  bool is_finished = false;
+};
+
+TEST_F(DirectoryChmodTest, CreatesDoNotQueueBehindIt) {
+  options.cluster_map = {3, 3, 1};
+  ASSERT_TRUE(start_servers());
+  ClientProcess& client = add_client();
+  ASSERT_TRUE(execute(client, Mkdir{"/hot", 0777, 2, 2}).result);
+  std::size_t create_count = 0;
+  std::size_t rename_count = 0;
+  std::size_t chmod_count = 0;
+  std::vector<std::string> paths{"/hot/first", "/hot/second", "/hot/third", "/hot/fourth"};
+  for (const std::string& path : paths) ASSERT_TRUE(execute(client, Create{path}).result);
+  client.run_after(0s, [&] {
+    for (int index = 0; index < 64; ++index)
+      repeat_calls(client, create_count, [&] { return Create{fmt::format("/hot/file{}", create_count)}; });
+    for (std::string& path : paths) {
+      repeat_calls(client, rename_count, [&] {
+        const std::string source = std::exchange(path, fmt::format("/hot/renamed{}", rename_count));
+        return Rename{source, path};
+      });
+    }
+    repeat_calls(client, chmod_count, [&] {
+      return Chmod{"/hot", static_cast<std::uint16_t>(chmod_count % 2 == 0 ? 0777 : 0775)};
+    });
+  });
+  world.run_for(500ms);
+  is_finished = true;
+  world.run_for(1s);
+
+  const std::uint64_t ordered_count = world.get_counters().get("txn.ordered");
+  fmt::print("{} creates, {} renames, {} chmods, {} ordered\n", create_count, rename_count, chmod_count,
+             ordered_count);
+  EXPECT_GT(chmod_count, 10U);
+  EXPECT_GT(ordered_count, 0U);
+  EXPECT_LE(ordered_count, rename_count + chmod_count);
+  const history::Report report = history::check_history(history.records, {});
+  EXPECT_EQ(report.get_verdict(), history::Verdict::passed) << history::format_report(report);
+}
+
+}  // namespace
+}  // namespace fieldlock::simulation
