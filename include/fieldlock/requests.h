@@ -182,6 +182,8 @@ struct ListXattr {
 struct Unlink {
   using Reply = EmptyReply;
   Location location;
+  /// A call that would remove another file, or one that has changed since, fails with Status::lock_lost.
+  std::optional<UnlinkCondition> condition{};
 };
 struct Rmdir {
   using Reply = EmptyReply;
@@ -246,6 +248,13 @@ struct Locate {
   using Reply = LocateReply;
   Location location;
 };
+/// Returns once `location` exists. Its ancestors may be missing at first. It fails with Status::not_found if
+/// CallOptions::timeout passes, and can miss a name that is removed again at once.
+struct Wait {
+  using Reply = EmptyReply;
+  Location location;
+  bool follow = true;  ///< For a symlink, its target must exist.
+};
 
 /// For `fieldlock import`: sets `attributes` in one step, and ends the inode's pending state. Unless the
 /// caller has created the inode with `source_tag`, and it is still pending and private, the call fails with
@@ -259,7 +268,7 @@ struct FinishImport {
 
 using AnyRequest = std::variant<Create, Mkdir, Symlink, Stat, Access, Totals, Chmod, Chown, SetSize, SetTimes,
                                 SetXattr, GetXattr, RemoveXattr, ListXattr, Unlink, Rmdir, Readlink, Rename,
-                                Link, List, Lock, Unlock, Locate, SetAcl, FinishImport>;
+                                Link, List, Lock, Unlock, Locate, SetAcl, FinishImport, Wait>;
 using AnyReply = std::variant<EmptyReply, InodeReply, StatReply, AccessReply, TotalsReply, GetXattrReply,
                               ListXattrReply, ReadlinkReply, ListReply, LockReply, LocateReply>;
 

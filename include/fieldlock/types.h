@@ -290,6 +290,14 @@ struct RecursiveTotals {
 /// Whether set_xattr requires the attribute to be absent or present.
 enum class XattrCondition : std::uint8_t { any, create, replace, last = replace };
 
+/// For `fieldlock purge`: the state in which a scan has found a file.
+struct UnlinkCondition {
+  InodeId inode{};
+  std::uint64_t digest = 0;   ///< Of its times and its content version. Only servers compute it.
+  bool is_only_link = false;  ///< The digest also covers its links.
+  auto operator<=>(const UnlinkCondition&) const = default;
+};
+
 /// A new value for a timestamp.
 struct TimeUpdate {
   enum class Kind : std::uint8_t { keep, now, value, last = value };

@@ -28,7 +28,7 @@ MutationPlan make_plan(const Symlink& symlink) {
 MutationPlan make_plan(const Link& link) {
   return {&link.new_location, LinkOperation{.should_replace = link.should_replace}, &link.location};
 }
-MutationPlan make_plan(const Unlink& unlink) { return {&unlink.location, UnlinkOperation{}}; }
+MutationPlan make_plan(const Unlink& unlink) { return {&unlink.location, UnlinkOperation{unlink.condition}}; }
 MutationPlan make_plan(const Rmdir& rmdir) { return {&rmdir.location, RmdirOperation{rmdir.expected_inode}}; }
 MutationPlan make_plan(const Rename& rename) {
   return {&rename.location,

@@ -133,6 +133,7 @@ Task<Result<AnyReply>> Reader::run(const AnyRequest& request, CallContext& call)
   if (const auto* list = std::get_if<List>(&request)) return run_query(*list, call);
   if (const auto* totals = std::get_if<Totals>(&request)) return run_query(*totals, call);
   if (const auto* locate = std::get_if<Locate>(&request)) return run_query(*locate, call);
+  if (const auto* wait = std::get_if<Wait>(&request)) return run_wait(*wait, call);
   return run_inode_read(request, call);
 }
 

@@ -45,6 +45,7 @@ class Reader {
  private:
   Task<Status> read_remaining_steps(PathWalk& walk, CallContext& call);
   Task<Result<AnyReply>> run_inode_read(const AnyRequest& request, CallContext& call);
+  Task<Result<AnyReply>> run_wait(const Wait& wait, CallContext& call);
   template <class Request>
   Task<Result<AnyReply>> run_query(const Request& request, CallContext& call);
 

@@ -326,6 +326,10 @@ void execute(Execution& execution, const Locate& request) {
   if (resolve_inode(execution, request.location, true)) execution.succeed();
 }
 
+void execute(Execution& execution, const Wait& request) {
+  if (resolve_inode(execution, request.location, request.follow)) execution.succeed();
+}
+
 void execute(Execution& execution, const List& request) {
   const std::optional<InodeId> directory = resolve_directory(execution, request.location);
   const std::uint32_t mask = request.groups == Groups::none ? read_access : read_access | execute_access;

@@ -31,6 +31,7 @@ void execute(Execution& execution, const GetXattr& request);
 void execute(Execution& execution, const ListXattr& request);
 void execute(Execution& execution, const Readlink& request);
 void execute(Execution& execution, const Locate& request);
+void execute(Execution& execution, const Wait& request);
 void execute(Execution& execution, const List& request);
 void execute(Execution& execution, const Totals& request);
 

@@ -115,6 +115,8 @@ template <>
 inline constexpr auto schema<Unlock> = Schema{"unlock", Effect::mutation, allow("groups", &Unlock::groups)};
 template <>
 inline constexpr auto schema<Locate> = Schema{"locate", Effect::read};
+template <>
+inline constexpr auto schema<Wait> = Schema{"wait", Effect::read, allow("follow", &Wait::follow)};
 
 // Its name appears in errors. It has no JSON form, and the parser does not know it.
 template <>

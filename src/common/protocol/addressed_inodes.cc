@@ -16,7 +16,7 @@ AddressedInodes list_inodes(const Mutation& mutation) {
       return {};
     // A write lease is the permission for its publications and its release.
     const auto* content = std::get_if<ContentOperation>(&mutation.operation);
-    if (content != nullptr && !std::holds_alternative<AcquireLease>(content->step)) return {};
+    if (content != nullptr && is_holder_step(content->step)) return {};
   }
   if (const auto* link = std::get_if<LinkOperation>(&mutation.operation))
     return {mutation.target.inode, link->inode};

@@ -58,6 +58,7 @@ struct PathStepResult {
   std::optional<InodeValue> value;
 };
 inline constexpr std::size_t max_path_step_count = 127;
+inline constexpr std::uint16_t max_name_wait_ms = 10'000;
 
 /// Reads an inode, or looks a name up (which needs search permission) and reads its inode.
 struct ReadCall {
@@ -74,6 +75,9 @@ struct ReadCall {
   /// with the same id. It never does if is_resent is set.
   std::vector<Mutation> chained_mutations;
   std::uint32_t accounted_uid = 0;  ///< See CallOptions. It is ignored unless `credentials` are root's.
+  /// If a name is absent, the server repeats all lookups whenever one of their names changes, for up to this
+  /// long. It grants no absent name. Such a call has no reservation and no mutation.
+  std::uint16_t wait_ms = 0;
 
   [[nodiscard]] std::uint32_t get_accounted_uid() const {
     return credentials.uid == 0 ? accounted_uid : credentials.uid;

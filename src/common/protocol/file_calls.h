@@ -70,6 +70,13 @@ struct UploadSigning {
   std::vector<BlockUpload> blocks;  ///< At most max_publication_block_count.
 };
 
+/// Signs the GETs of any range of an object, to which only a backup may still refer. It needs an admin.
+struct ObjectSigning {
+  using Reply = std::string;
+  InodeId owner{};  ///< An inode whose extent names the object. It need not exist.
+  ObjectId object;
+};
+
 /// Asks the holder of the write lease, if another client has it, to publish its writes. The holder keeps the
 /// lease. The call waits for one lease duration at most, and not at all while an earlier request is overdue.
 struct FlushRequest {
@@ -109,11 +116,12 @@ struct RetentionReport {
 
 struct FileResult {
   Status status = Status::ok;
-  std::variant<std::monostate, StoreDescription, MapPage, std::vector<std::string>, SizeGroup> reply;
+  std::variant<std::monostate, StoreDescription, MapPage, std::vector<std::string>, SizeGroup, std::string>
+      reply;
 };
 
-using FileRequest =
-    std::variant<StoreQuery, MapRead, UploadSigning, FlushRequest, RecallAnswer, RetentionReport>;
+using FileRequest = std::variant<StoreQuery, MapRead, UploadSigning, FlushRequest, RecallAnswer,
+                                 RetentionReport, ObjectSigning>;
 
 struct FileCall {
   using Result = FileResult;

@@ -54,7 +54,9 @@ struct LinkOperation {
   bool is_protected = false;  ///< Set by the session server. The rule of fs.protected_hardlinks applies.
   bool should_replace = false;
 };
-struct UnlinkOperation {};
+struct UnlinkOperation {
+  std::optional<UnlinkCondition> condition;
+};
 struct RmdirOperation {
   InodeId expected_inode{};
 };
@@ -181,7 +183,22 @@ struct ReleaseLease {
   std::uint64_t generation = 0;
 };
 
-using ContentStep = std::variant<AcquireLease, Publication, ReleaseLease>;
+/// A read advances an atime only if that is older than this.
+inline constexpr std::int64_t atime_granularity_ns = std::int64_t{86'400} * 1'000'000'000;
+
+/// Sets an outdated atime to the current time, and changes no ctime. It needs read or execute permission, and
+/// no lease. Yields 0.
+struct RecordAccess {
+  /// Of the size group at the read, so that a late step does not undo a later set_times. 0: any.
+  std::int64_t ctime_ns = 0;
+};
+
+using ContentStep = std::variant<AcquireLease, Publication, ReleaseLease, RecordAccess>;
+
+/// Returns whether `step` uses a write lease that its client has acquired.
+[[nodiscard]] inline bool is_holder_step(const ContentStep& step) {
+  return std::holds_alternative<Publication>(step) || std::holds_alternative<ReleaseLease>(step);
+}
 
 /// The target is an inode. docs/design/contents.md describes the protocol.
 struct ContentOperation {

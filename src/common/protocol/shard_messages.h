@@ -40,6 +40,16 @@ struct CancelRequest {
   std::uint64_t request_id = 0;
 };
 
+/// Answered once `name` may no longer be bound to `inode`, however long that takes. The answer proves
+/// nothing, so the sender then reads the name.
+struct ShardWatch {
+  using Result = Completion;
+  InodeId directory{};
+  std::string name;
+  InodeId inode{};  ///< Zero: the name is absent.
+  auto operator<=>(const ShardWatch&) const = default;
+};
+
 /// Ends the reservation of a ShardRead.
 struct ReleaseNameRequest {
   using Result = Completion;
@@ -63,13 +73,13 @@ using ShardRequestBody =
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
                  ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
                  ResolveRequest, DelegatedRename, ValidateRequest, ContributionChangesRead, FileCall,
-                 CollectionCall, HandleKeyRead>;
+                 CollectionCall, HandleKeyRead, ShardWatch>;
 
 /// The authority may drop such a request at any wait, because nothing but its reply depends on it.
 template <class Request>
 concept DroppableRead =
     OneOf<Request, ShardRead, ShardList, ShardAttributes, ShardTotals, ShardLayout, ContributionRead,
-          ContributionChangesRead, ResultLookupRequest, ValidateRequest>;
+          ContributionChangesRead, ResultLookupRequest, ValidateRequest, ShardWatch>;
 
 /// Returns whether a CancelRequest can drop `body`.
 [[nodiscard]] inline bool is_cancellable(const ShardRequestBody& body) {

@@ -106,6 +106,13 @@ struct OldestLinkQuery {
   auto operator<=>(const OldestLinkQuery&) const = default;
 };
 
+/// Whether the inode of `condition` exists and meets it.
+struct UnchangedInodeQuery {
+  using Fact = bool;
+  UnlinkCondition condition;
+  auto operator<=>(const UnchangedInodeQuery&) const = default;
+};
+
 /// The parent of a directory; zero if it does not exist.
 struct ParentQuery {
   using Fact = InodeId;
@@ -176,7 +183,7 @@ struct DelegationQuery {
 
 using Query = std::variant<NameQuery, OwnershipQuery, LinkTargetQuery, LastLinkQuery, ParentQuery,
                            LayoutQuery, ContributorsQuery, HasPartQuery, PartRemovalQuery, MtimeVersionQuery,
-                           FenceQuery, DelegationQuery, LockFenceQuery, OldestLinkQuery>;
+                           FenceQuery, DelegationQuery, LockFenceQuery, OldestLinkQuery, UnchangedInodeQuery>;
 using AnyFact = std::variant<bool, std::uint64_t, InodeId, Layout, std::vector<ShardId>, NameQuery::Fact,
                              OwnershipQuery::Fact, LinkTargetQuery::Fact, PartRemovalQuery::Fact>;
 

@@ -63,6 +63,10 @@ class ContentFile final : private MapSource, private PublicationObserver {
   [[nodiscard]] bool is_idle() const;
   /// Returns whether the servers may record this client as the file's writer.
   [[nodiscard]] bool may_hold_lock() const;
+  /// Returns null unless a handle is open.
+  [[nodiscard]] const Credentials* find_read_credentials() const {
+    return handles_.empty() ? nullptr : &read_credentials_;
+  }
   [[nodiscard]] std::uint64_t get_last_generation() const { return generation_; }
 
  private:

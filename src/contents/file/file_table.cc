@@ -7,6 +7,7 @@ namespace {
 
 /// A full buffer makes all files publish, at most this often.
 constexpr Duration pressure_interval = 100ms;
+constexpr Duration open_file_access_interval = 6h;
 
 }  // namespace
 
@@ -18,6 +19,19 @@ FileTable::FileTable(FileEnvironment environment, const FileOptions& options)
           if (const auto self = table.lock()) (*self)->handle_recall(recall);
         });
       });
+  tasks_.spawn(record_open_files_periodically());
+}
+
+Task<> FileTable::record_open_files_periodically() {
+  while (true) {
+    co_await sleep_for(context_.scheduler, open_file_access_interval);
+    for (auto entry = files_.begin(); entry != files_.end();) {
+      const InodeId inode = entry->first;
+      if (const Credentials* credentials = entry->second.file->find_read_credentials())
+        co_await accesses_.send_step(inode, {}, *credentials);
+      entry = files_.upper_bound(inode);
+    }
+  }
 }
 
 FileTable::Entry& FileTable::get_entry(InodeId inode) {

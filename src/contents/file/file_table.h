@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "contents/file/access_recorder.h"
 #include "contents/file/content_file.h"
 
 namespace fieldlock::contents {
@@ -32,6 +33,7 @@ class FileTable {
   Task<FileResult<>> flush_all();
 
   [[nodiscard]] FileContext& get_context() { return context_; }
+  [[nodiscard]] AccessRecorder& get_access_recorder() { return accesses_; }
   [[nodiscard]] std::size_t get_file_count() const { return files_.size(); }
 
  private:
@@ -45,8 +47,11 @@ class FileTable {
   Task<> dispatch_after_creations(LeaseRecall recall);
   void schedule_removal(InodeId inode);
   void remove_idle_files();
+  /// A file that stays open counts as read, because reads of cached pages do not reach this client.
+  Task<> record_open_files_periodically();
 
   FileContext context_;
+  AccessRecorder accesses_{context_};
   std::shared_ptr<FileTable*> self_ = std::make_shared<FileTable*>(this);
   std::set<std::uint64_t> pending_creations_;
   std::uint64_t creation_count_ = 0;

@@ -13,6 +13,8 @@ namespace fieldlock::contents {
 namespace {
 
 constexpr Duration cancellation_poll_interval = 100ms;
+/// A short program may end before the servers have received its new atimes.
+constexpr Duration final_access_timeout = 1s;
 
 std::string_view get_view(std::span<const char> bytes) { return {bytes.data(), bytes.size()}; }
 
@@ -281,7 +283,19 @@ Result<std::unique_ptr<ContentService>> ContentService::open(Client& client, con
 ContentService::ContentService(std::unique_ptr<Implementation> implementation)
     : implementation_(std::move(implementation)) {}
 
-ContentService::~ContentService() = default;
+ContentService::~ContentService() {
+  Implementation& self = *implementation_;
+  std::ignore =
+      self.wait_for_task<void>({BootClock::now() + final_access_timeout}, [&]() -> Task<FileResult<>> {
+        co_await self.get_table().get_access_recorder().wait_until_idle();
+        co_return {};
+      });
+}
+
+void ContentService::record_read(InodeId inode, const SizeGroup& size, const Credentials& credentials) {
+  Implementation& self = *implementation_;
+  self.run([&] { self.get_table().get_access_recorder().record_read(inode, size, credentials); });
+}
 
 std::shared_ptr<ThreadedFile> ContentService::get_file(InodeId inode) {
   return implementation_->run([&] { return implementation_->get_file(inode); });

@@ -154,6 +154,11 @@ class ContentService {
   [[nodiscard]] std::shared_ptr<ThreadedFile> adopt_created_file(InodeId inode);
 
   [[nodiscard]] NamespaceEpoch get_epoch() const;
+
+  /// For an open for reading, which has found `size`: advances an atime that is over a day old, without
+  /// waiting. The destructor waits a moment for that.
+  void record_read(InodeId inode, const SizeGroup& size, const Credentials& credentials);
+
   /// Returns the path of a directory store, and nothing for S3.
   [[nodiscard]] std::optional<std::filesystem::path> get_store_directory() const;
 

@@ -48,6 +48,7 @@ class FileContents::Implementation {
         return client::make_error(Status::invalid_argument, "it is not a regular file");
       const Result<AccessReply> access = client_.call(Access{attributes.inode, read_mask}, options);
       if (access) {
+        (*service)->record_read(attributes.inode, *attributes.size, options.credentials);
         return contents::read_contents(*(*service)->get_file(attributes.inode), *attributes.size, offset,
                                        length, options, consume);
       }

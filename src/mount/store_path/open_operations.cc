@@ -39,6 +39,9 @@ void handle_open(const Request& request, fuse_ino_t number, fuse_file_info* info
   const Result<StatReply> reply = request.try_call_cluster(Stat{inode, Groups::size}, options);
   const std::optional<SizeGroup> published =
       has_status(reply, Status::stale) ? std::nullopt : check_result(reply).attributes.size;
+  // Reads of cached pages do not reach the mount, so the open counts as the read.
+  if (published && (info->flags & O_ACCMODE) != O_WRONLY && (info->flags & O_NOATIME) == 0)
+    path.get_service().record_read(inode, *published, options.credentials);
   const auto file = path.get_file(inode);
   file->record_caller(request.deadline.caller_thread_id);
   const contents::HandleId id = path.check_file_result(

@@ -22,6 +22,7 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   PartRow::OwnedFragment* fragment = part.find_fragment(name_hash);
   if (fragment == nullptr) return workspace_.skip_step({directory, "the name's fragment is absent"});
   if (entry == nullptr && !old_entry) return workspace_.skip_step({directory, "the erased name is absent"});
+  workspace_.get_namespace().name_watches.notify_name(directory, name_hash);
 
   const Counts old_counts = part.contribution.direct;
   if (old_entry) {

@@ -182,6 +182,24 @@ Status plan_step(MutationPlanner& planner, LocalInode& inode, MapState& map,
   return Status::ok;
 }
 
+Status plan_step(MutationPlanner& planner, LocalInode& inode, MapState& /*map*/,
+                 const ContentOperation& /*operation*/, const RecordAccess& step) {
+  InodeRow& row = inode.row;
+  if (!has_access(planner.get_credentials(), row.type, row.ownership, read_access) &&
+      !has_access(planner.get_credentials(), row.type, row.ownership, execute_access))
+    return Status::access_denied;
+  planner.make_unconditional();
+  Planner& plan = planner.get_planner();
+  const bool is_outdated = row.size.atime_ns < plan.get_time_ns() - atime_granularity_ns &&
+                           (step.ctime_ns == 0 || step.ctime_ns == row.size.ctime_ns);
+  // A write would break another client's explicit lock, which a read must not do.
+  if (!is_outdated || row.has_explicit_locks) return Status::ok;
+  lock_size(planner, inode.id);
+  row.size.atime_ns = plan.get_time_ns();
+  plan.get_workspace().put_inode(inode.id, row);
+  return Status::ok;
+}
+
 }  // namespace
 
 PublicationState classify_publication(const MapState& map, ClientId client, const Publication& publication) {

@@ -4,6 +4,7 @@
 
 #include "fieldlock/limits.h"
 #include "server/namespace/extent_rows.h"
+#include "server/namespace/unlink_condition.h"
 
 namespace fieldlock {
 
@@ -47,6 +48,11 @@ bool QueryEvaluator::operator()(const LastLinkQuery& query) const {
 bool QueryEvaluator::operator()(const OldestLinkQuery& query) const {
   const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
   return row && row->oldest_link_id == query.link_id;
+}
+
+bool QueryEvaluator::operator()(const UnchangedInodeQuery& query) const {
+  const std::optional<InodeRow> row = workspace_.read_inode(query.condition.inode);
+  return row && meets_condition(*row, query.condition);
 }
 
 InodeId QueryEvaluator::operator()(const ParentQuery& query) const {

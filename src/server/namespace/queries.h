@@ -23,6 +23,7 @@ class QueryEvaluator {
   LinkTargetQuery::Fact operator()(const LinkTargetQuery& query) const;
   bool operator()(const LastLinkQuery& query) const;
   bool operator()(const OldestLinkQuery& query) const;
+  bool operator()(const UnchangedInodeQuery& query) const;
   InodeId operator()(const ParentQuery& query) const;
   Layout operator()(const LayoutQuery& query) const;
   std::vector<ShardId> operator()(const ContributorsQuery& query) const;

@@ -14,6 +14,7 @@
 #include "server/locking/move_suspensions.h"
 #include "server/locking/writer_recalls.h"
 #include "server/namespace/name_hash_cache.h"
+#include "server/namespace/name_watches.h"
 #include "server/namespace/placement_options.h"
 #include "server/namespace/prepared_results.h"
 #include "server/namespace/result_sources.h"
@@ -122,6 +123,7 @@ struct ShardNamespace {
   NumberAllocator numbers{state};
   WriterRecalls writer_recalls;
   MoveSuspensions move_suspensions;
+  NameWatches name_watches;
   /// By client and sequence.
   absl::flat_hash_map<std::pair<ClientId, std::uint64_t>, Delegation*> delegations;
   PreparedResults prepared_results;

@@ -37,6 +37,7 @@ void Workspace::record_uncounted_link(InodeId directory, InodeId inode) {
 void Workspace::erase_part(InodeId directory) {
   const std::optional<PartRow> part = read_part(directory);
   if (!part) return;
+  space_->name_watches.notify_directory(directory);
   erase(make_key(RowKind::part, directory));
   if (part->is_unreported) erase(make_key(RowKind::unreported, directory));
 }

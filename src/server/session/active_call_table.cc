@@ -72,7 +72,18 @@ ActiveCall& ActiveCallTable::add_call(Session& session, Call& call, UserLoad& us
   return active;
 }
 
+bool ActiveCallTable::try_begin_wait(ActiveCall& call) {
+  if (call.user == &waiting_calls_) return true;
+  if (waiting_call_count_ >= options_.max_waiting_call_count) return false;
+  ++waiting_call_count_;
+  Admission::release(call);
+  total_weight_ -= call.weight;
+  std::exchange(call.user, &waiting_calls_)->weight -= std::exchange(call.weight, 0);
+  return true;
+}
+
 Session* ActiveCallTable::end_call(CallPosition call) {
+  if (call->user == &waiting_calls_) --waiting_call_count_;
   finished_calls_.splice(finished_calls_.end(), calls_, call);
   total_weight_ -= call->weight;
   call->user->weight -= call->weight;

@@ -49,6 +49,9 @@ class ActiveCallTable {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// Takes the handles of `call`.
   [[nodiscard]] ActiveCall& add_call(Session& session, Call& call, UserLoad& user);
 
+  /// Makes `call` count against max_waiting_call_count instead of its weight, for the rest of its life.
+  [[nodiscard]] bool try_begin_wait(ActiveCall& call);
+
   /// Ends `call` with `result`.
   void send_result(CallPosition call, ResultBody result, InodeId unreachable_inode = {});
   /// Returns the session of `call`, unless it is closed. `call` stays valid until free_finished_calls.
@@ -79,6 +82,8 @@ class ActiveCallTable {  // NOLINT(cppcoreguidelines-special-member-functions)
   HandleSigner signer_;
   std::size_t total_weight_ = 0;
   absl::node_hash_map<std::uint32_t, UserLoad> users_;  ///< By uid.
+  UserLoad waiting_calls_;  ///< Replaces the user of a waiting call, whose weight is 0.
+  std::size_t waiting_call_count_ = 0;
   std::list<ActiveCall> calls_;
   std::list<ActiveCall> finished_calls_;
 };

@@ -83,6 +83,8 @@ void admit_open_handles(const std::vector<SignedHandle>& handles, CallBody& body
 
 bool is_call_permitted(const Principal& principal, const CallBody& body) {
   if (principal.role == Role::admin) return true;
+  if (const auto* call = std::get_if<FileCall>(&body))
+    return !std::holds_alternative<ObjectSigning>(call->request);
   if (const auto* call = std::get_if<ContentCall>(&body)) {
     const auto* binding = std::get_if<DirectoryBinding>(&call->request);
     if (binding != nullptr && binding->should_replace_fingerprint) return false;

@@ -138,7 +138,10 @@ void CallExecutor::dispatch_call(const Session& session, CallPosition position, 
           [&](Mutation& mutation) {
             forward_mutation(position, {std::move(mutation), 0, session.principal.serial});
           },
-          [&](ReadCall& read) { scope.spawn(run_read(position, std::move(read))); },
+          [&](ReadCall& read) {
+            scope.spawn(read.wait_ms == 0 ? run_read(position, std::move(read))
+                                          : run_waiting_read(position, std::move(read)));
+          },
           [&](ListCall& list) { scope.spawn(run_list(position, std::move(list))); },
           [&](TotalsCall& totals) { scope.spawn(run_totals(position, totals.directory)); },
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },

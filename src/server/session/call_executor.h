@@ -2,6 +2,7 @@
 
 #include "server/session/active_call_table.h"
 #include "server/session/content_router.h"
+#include "server/session/name_watcher.h"
 #include "server/session/read_runner.h"
 
 namespace fieldlock {
@@ -41,6 +42,7 @@ class CallExecutor {
   void forward_mutation(CallPosition call, ShardMutation&& request);
   Task<> run_void_request(CallPosition call, Mutation mutation);
   Task<> run_read(CallPosition call, ReadCall read);
+  Task<> run_waiting_read(CallPosition call, ReadCall read);
   /// Grants the values and sends them, with no suspension in between.
   void send_read_result(CallPosition call, ReadCall& read, ReadRunner::Values& values,
                         std::vector<NameRead>& further_lookups);
@@ -74,6 +76,7 @@ class CallExecutor {
   CallMonitor& monitor_;
   ActiveCallTable& calls_;
   CallStarter start_call_;
+  NameWatcher watcher_{context_, router_};
   std::uint64_t& chained_call_count_ = context_.counters.get("session.chained_calls");
   ContentRouter contents_{router_};
 };

@@ -40,7 +40,8 @@ void CallMonitor::begin_call(CallTrace& trace, ClientId client, const CallBody& 
             describe(static_cast<OperationIndex>(call.operation.index()), call.credentials.uid, call.target);
           },
           [&](const ReadCall& call) {
-            describe(find_operation("stat"), call.get_accounted_uid(), call.target);
+            // A wait is no slow operation, and has no meaningful latency.
+            if (call.wait_ms == 0) describe(find_operation("stat"), call.get_accounted_uid(), call.target);
           },
           [&](const ListCall& call) {
             describe(find_operation("list"), call.credentials.uid, {call.directory});

@@ -42,6 +42,8 @@ struct CallValidator {
     if (call.credentials.supplementary_gids.size() > max_supplementary_gid_count ||
         !is_valid_selection(call.selection) || !has_valid_steps(call))
       return Status::invalid_argument;
+    if (call.wait_ms > (call.reserves_name || !call.chained_mutations.empty() ? 0 : max_name_wait_ms))
+      return Status::invalid_argument;
     for (const Mutation& mutation : call.chained_mutations) {
       if (call.chained_mutations.size() != 1 || mutation.target.name.empty()) return Status::invalid_argument;
       if (const Status status = (*this)(mutation); status != Status::ok) return status;

@@ -31,6 +31,7 @@ bool is_valid_request(const auto& /*request*/) { return true; }
 
 InodeId get_addressed_inode(const FileCall& call) {
   return std::visit(Overloaded{[](const StoreQuery& /*query*/) { return root_inode; },
+                               [](const ObjectSigning& /*signing*/) { return root_inode; },
                                [](const RecallAnswer& answer) { return answer.recall.inode; },
                                [](const RetentionReport& report) {
                                  return report.inodes.empty() ? root_inode : report.inodes.front();

@@ -45,6 +45,8 @@ struct SessionServerOptions {
   std::size_t max_calls_per_session = 16'384;
   /// Calls in progress in all sessions. More are refused.
   std::size_t max_call_count = 262'144;
+  /// Calls that wait for a name count here instead. The clients of further ones poll.
+  std::size_t max_waiting_call_count = 65'536;
   AdmissionOptions admission;
   BalancerOptions balancer;
   ReplyBudgetOptions replies;

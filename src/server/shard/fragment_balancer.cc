@@ -157,6 +157,7 @@ Task<bool> FragmentBalancer::move_fragment(FragmentMove::Kind kind, InodeId dire
       co_await Transaction{environment_, move, ClientId{}, Transaction::Acquisition::ordered}.run();
       if (!move.finish_slice()) break;
       ++environment_.space.layout_change_count;
+      environment_.space.name_watches.notify_directory(directory);
       if (move.is_complete()) break;
       insertion_throttle_.begin_slice(
           directory,

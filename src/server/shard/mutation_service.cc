@@ -30,7 +30,7 @@ bool is_write_lock_step(const Mutation& mutation) {
 /// Such a mutation has capacity of its own, because those that wait for its lock may have reached the limit.
 bool is_release(const Mutation& mutation) {
   if (const auto* contents = std::get_if<ContentOperation>(&mutation.operation))
-    return !std::holds_alternative<AcquireLease>(contents->step);
+    return is_holder_step(contents->step);
   return std::holds_alternative<UnlockOperation>(mutation.operation) ||
          is_write_lock_step<write_lock::Publish>(mutation);
 }

@@ -197,6 +197,22 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
   co_return std::move(evaluation.result);
 }
 
+Task<ShardReplyBody> ReadService::handle(ShardWatch watch) {
+  const ShardRead read{watch.directory, std::move(watch.name)};
+  Evaluation evaluation;
+  co_await evaluate_decided(read, evaluation);
+  if (evaluation.is_wrong_shard) co_return WrongShard{};
+  if (evaluation.name_key && evaluation.result.binding.value_or(Binding{}).inode == watch.inode) {
+    // The reply precedes the commit of the change, so that the sender's next read overlaps with it.
+    co_await space_.name_watches.wait_for_change(context_.scheduler, read.inode,
+                                                 space_.hash_name(read.inode, read.name));
+  } else {
+    // A deposed leader would otherwise answer each repetition at once.
+    co_await space_.state.wait_until_readable(evaluation.required_index);
+  }
+  co_return Completion{};
+}
+
 template <class Result, class Computation>
 Task<ShardReplyBody> ReadService::read_directory(InodeId directory, Computation compute) {
   const LockTable::PrepareSequence arrival = space_.locks.get_prepare_sequence();

@@ -49,6 +49,7 @@ class ReadService {
   Task<ShardReplyBody> handle(Peer sender, ShardRead read);
   Task<ShardReplyBody> handle(ShardTotals read);
   Task<ShardReplyBody> handle(ShardLayout read);
+  Task<ShardReplyBody> handle(ShardWatch watch);
   /// Lists one page of a fragment.
   Task<ShardReplyBody> handle(ShardList request);
   Task<ShardReplyBody> handle(ShardAttributes request);

@@ -70,6 +70,11 @@ Task<FileResult> FileService::handle_request(const FileCall& call, const UploadS
   co_return FileResult{.reply = std::move(signatures)};
 }
 
+Task<FileResult> FileService::handle_request(const FileCall& /*call*/, const ObjectSigning& signing) {
+  co_return FileResult{
+      .reply = store_.get_objects().sign_get(make_object_name(signing.owner, signing.object), 0, 0)};
+}
+
 Task<FileResult> FileService::handle_request(const FileCall& call, const FlushRequest& request) {
   co_await recaller_.request_flush(request.inode, call.client);
   const std::optional<InodeRow> row = co_await read_committed_inode(request.inode);

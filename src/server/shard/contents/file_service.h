@@ -29,6 +29,7 @@ class FileService {
   Task<FileResult> handle_request(const FileCall& call, const StoreQuery& query);
   Task<FileResult> handle_request(const FileCall& call, const MapRead& read);
   Task<FileResult> handle_request(const FileCall& call, const UploadSigning& signing);
+  Task<FileResult> handle_request(const FileCall& call, const ObjectSigning& signing);
   Task<FileResult> handle_request(const FileCall& call, const FlushRequest& request);
   Task<FileResult> handle_request(const FileCall& call, const RecallAnswer& answer);
   Task<FileResult> handle_request(const FileCall& call, const RetentionReport& report);
