@@ -9,6 +9,7 @@ add_library(fieldlock::client ALIAS fieldlock_installed_client)
 add_library(fieldlock::c ALIAS fieldlock_shared)
 
 install(TARGETS fieldlockd fieldlock fieldlock-bench DESTINATION bin)
+install(TARGETS fieldlock_preload DESTINATION lib/fieldlock)
 install(TARGETS fieldlock_shared fieldlock_installed_client EXPORT fieldlock LIBRARY DESTINATION lib
         INCLUDES DESTINATION include)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ DESTINATION include)

@@ -112,6 +112,7 @@ void add_certificate_commands(CommandLine& command_line);
 void add_maintenance_commands(CommandLine& command_line);
 void add_batch_command(CommandLine& command_line);
 void add_mount_command(CommandLine& command_line);
+void add_run_command(CommandLine& command_line);
 void add_history_command(CommandLine& command_line);
 void add_monitoring_commands(CommandLine& command_line);
 

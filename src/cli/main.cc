@@ -6,6 +6,7 @@
 #include <exception>
 
 #include "cli/command_line.h"
+#include "cli/run_command.h"
 #include "common/json/terminal_escape.h"
 #include "common/net/descriptor.h"
 #include "mount/fuse/fuse_log.h"
@@ -23,6 +24,8 @@ void reserve_standard_descriptors() {
 
 int main(int argument_count, char** arguments) {
   using namespace fieldlock::cli;
+  // The command inherits the descriptors and the limits unchanged.
+  if (char** const command = find_command_to_run(arguments)) return execute_with_aliases(command);
   reserve_standard_descriptors();
   fieldlock::raise_descriptor_limit();  // Each session, and each server that is queried, needs a descriptor.
   fieldlock::mount::install_fuse_log_handler();
@@ -34,6 +37,7 @@ int main(int argument_count, char** arguments) {
     add_maintenance_commands(command_line);
     add_batch_command(command_line);
     add_mount_command(command_line);
+    add_run_command(command_line);
     add_history_command(command_line);
     add_tree_commands(command_line);
     add_content_commands(command_line);

@@ -1,1 +1,1 @@
-add_component(mount_inode_cache fieldlock_mount_fuse)
+add_component(mount_inode_cache fieldlock_alias_name fieldlock_mount_fuse)

@@ -57,11 +57,8 @@ std::string read_mount_info(const Descriptor& file) {
   return text;
 }
 
-}  // namespace
-
-std::vector<std::vector<std::string>> parse_submount_paths(std::string_view mount_info, dev_t device) {
-  const std::string device_text = fmt::format("{}:{}", major(device), minor(device));
-  if (!mount_info.contains(device_text)) return {};
+/// Returns the entries by their ids.
+std::map<int, MountEntry> parse_mount_entries(std::string_view mount_info) {
   std::map<int, MountEntry> entries;
   for (const auto line : std::views::split(mount_info, '\n')) {
     std::istringstream fields{std::string{std::string_view{line}}};
@@ -69,6 +66,25 @@ std::vector<std::vector<std::string>> parse_submount_paths(std::string_view moun
     if (MountEntry entry; fields >> id >> entry.parent_id >> entry.device >> entry.root >> entry.mount_point)
       entries[id] = std::move(entry);
   }
+  return entries;
+}
+
+}  // namespace
+
+bool may_be_mount_point(pid_t thread_id, std::string_view name) {
+  const std::string path = fmt::format("{0}/{1}/task/{1}/mountinfo", get_proc_directory(), thread_id);
+  const Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  return !file.is_open() ||
+         std::ranges::any_of(parse_mount_entries(read_mount_info(file)), [&](const auto& item) {
+           const std::vector<std::string> names = split_escaped_path(item.second.mount_point);
+           return !names.empty() && names.back() == name;
+         });
+}
+
+std::vector<std::vector<std::string>> parse_submount_paths(std::string_view mount_info, dev_t device) {
+  const std::string device_text = fmt::format("{}:{}", major(device), minor(device));
+  if (!mount_info.contains(device_text)) return {};
+  const std::map<int, MountEntry> entries = parse_mount_entries(mount_info);
   std::vector<std::vector<std::string>> paths;
   for (const MountEntry& entry : entries | std::views::values) {
     const auto parent = entries.find(entry.parent_id);

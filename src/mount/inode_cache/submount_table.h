@@ -17,6 +17,10 @@ namespace fieldlock::mount {
 [[nodiscard]] std::vector<std::vector<std::string>> parse_submount_paths(std::string_view mount_info,
                                                                          dev_t device);
 
+/// Returns whether the last component of a mount point in the namespace of `thread_id` is `name`, or that
+/// namespace cannot be read.
+[[nodiscard]] bool may_be_mount_point(pid_t thread_id, std::string_view name);
+
 /// Keeps the mount points of a DirectoryTable current. Thread-safe.
 class SubmountTable {
  public:

@@ -16,6 +16,7 @@
 #include "mount/fuse/request_loop.h"
 #include "mount/fuse/request_wait.h"
 #include "mount/fuse/retry_table.h"
+#include "mount/inode_cache/alias_table.h"
 #include "mount/inode_cache/dentry_updater.h"
 #include "mount/inode_cache/file_name_table.h"
 #include "mount/inode_cache/inode_refresher.h"
@@ -49,7 +50,7 @@ struct DeferredRename {
   RequestDeadline deadline;
 };
 
-/// The state of a mount. A FUSE node id is an inode number.
+/// The state of a mount. A FUSE node id is an inode number, a placeholder or an alias.
 struct FileSystem {
   FileSystem(Sessions sessions, Timeouts timeouts, std::filesystem::path mount_point)
       : client(std::move(sessions.main)),
@@ -94,6 +95,7 @@ struct FileSystem {
   RenameSources rename_sources;
   PendingUnlinks pending_unlinks;
   PlaceholderInodes placeholders;
+  AliasTable aliases;
   MountLocator locator;
   CachedNames cached_names{directories, file_names};
   InodeRefresher refresher{locator, cached_names};
@@ -136,6 +138,7 @@ struct Request {
 
   template <class Call>
   [[nodiscard]] Result<typename Call::Reply> try_call_cluster(Call call, const CallOptions& options) const {
+    file_system.aliases.resolve_call(call);
     return call_until_deadline(file_system.client, std::move(call), options);
   }
 
@@ -144,6 +147,7 @@ struct Request {
   template <class Call, class Handler>
   void call_cluster_async(Call call, CallOptions options, Handler handler) const {
     options.timeout = deadline.get_remaining_time();
+    file_system.aliases.resolve_call(call);
     wait_async<typename Call::Reply>(
         [&](auto callback) {
           file_system.client.execute_async(std::move(call), options, std::move(callback));

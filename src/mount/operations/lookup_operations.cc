@@ -10,6 +10,7 @@
 #include "common/base/acl_rules.h"
 #include "common/protocol/permissions.h"
 #include "mount/caller/caller_state.h"
+#include "mount/operations/alias_operations.h"
 #include "mount/operations/file_system.h"
 #include "mount/store_path/store_path.h"
 
@@ -171,6 +172,9 @@ bool preserve_submounts(const Request& request, const EntryName& name, InodeId d
 }
 
 void reply_to_lookup(const Request& request, const EntryName& name, const Result<StatReply>& reply) {
+  // A directory has one dentry, which the kernel would move beneath the alias.
+  if (reply && reply->attributes.type == FileType::directory && AliasTable::is_alias(name.parent))
+    return request.reply_error(EXDEV);
   // EINTR and ENOMEM are the only errors of a revalidation that keep the dentry. Programs repeat a call
   // after EINTR, so that does not suit a lasting denial.
   if (const InodeId directory = request.revalidated_directory; directory != InodeId{}) {
@@ -312,6 +316,7 @@ void look_up_cached_name(const Request& request, const EntryName& name) {
 
 void handle_lookup(const Request& request, fuse_ino_t directory, const char* name) {
   const EntryName entry_name{InodeId{directory}, name};
+  if (const auto index = AliasTable::parse_name(name)) return look_up_alias(request, entry_name, *index);
   if (request.is_from_refresher()) return look_up_cached_name(request, entry_name);
   request.file_system.dentry_updater.get_pending_moves().record_request(request.deadline.caller_thread_id);
   // After a failed revalidation the kernel looks the same name up again, and a move would wait for that
@@ -403,6 +408,7 @@ void serve_getattr(const Request& request, fuse_ino_t number, const fuse_file_in
   request.file_system.dentry_updater.get_pending_moves().record_request(request.deadline.caller_thread_id);
   run_deferred_move(request, inode);
   wait_for_deferred_rename(request);
+  if (AliasTable::is_alias(inode)) return get_alias_attributes(request, inode);
   FileSystem& file_system = request.file_system;
   const FileType type = file_system.nodes.access_node(inode, [](Node& node) { return node.attributes.type; });
   if (type == FileType::directory)
@@ -430,6 +436,7 @@ void handle_batch_forget(const Request& request, std::size_t item_count, fuse_fo
     file_system.directories.remove_references(inode, item.nlookup);
     file_system.file_names.remove_references(inode, item.nlookup);
     file_system.nodes.remove_references(inode, item.nlookup);
+    file_system.aliases.remove_references(inode, item.nlookup);
   }
   fuse_reply_none(request.handle);
 }

@@ -13,6 +13,7 @@
 #include "common/base/stat_numbers.h"
 #include "common/protocol/permissions.h"
 #include "common/protocol/type_bits.h"
+#include "mount/operations/alias_operations.h"
 #include "mount/operations/file_system.h"
 #include "mount/store_path/store_path.h"
 
@@ -65,10 +66,10 @@ void handle_mknod(const Request& request, fuse_ino_t directory, const char* name
 }
 
 void handle_mkdir(const Request& request, fuse_ino_t directory, const char* name, mode_t mode) {
-  const InodeId inode = change_names(request, Mkdir{.location = make_location(directory, name),
-                                                    .mode = mode,
-                                                    .umask = request.get_umask()})
-                            .inode;
+  const Mkdir call{.location = make_location(directory, name), .mode = mode, .umask = request.get_umask()};
+  InodeId inode = change_names(request, call).inode;
+  // The new directory's one dentry must not be beneath an alias.
+  if (AliasTable::is_alias(InodeId{directory})) inode = request.file_system.placeholders.allocate_inode();
   request.file_system.directories.add_reference(inode, {InodeId{directory}, name});
   request.reply_entry(EntryName{InodeId{directory}, name},
                       {request.make_new_attributes(inode, FileType::directory, mode, InodeId{directory})});
@@ -154,6 +155,7 @@ void finish_unlink(const Request& request, InodeId inode) {
 }
 
 void handle_unlink(const Request& request, fuse_ino_t directory, const char* name) {
+  check_alias_change(request, {InodeId{directory}, name});
   retain_xattrs(request, make_location(directory, name));
   const InodeId linked_inode = start_unlink(request, make_location(directory, name));
   {
@@ -242,6 +244,11 @@ void send_rename(const Request& request, const Rename& call) {
 void handle_rename(const Request& request, fuse_ino_t directory, const char* name, fuse_ino_t new_directory,
                    const char* new_name, unsigned flags) {
   if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) throw_errno(EINVAL);
+  if (directory != new_directory &&
+      (AliasTable::is_alias(InodeId{directory}) || AliasTable::is_alias(InodeId{new_directory})))
+    throw_errno(EXDEV);
+  check_alias_change(request, {InodeId{directory}, name});
+  check_alias_change(request, {InodeId{new_directory}, new_name});
   FileSystem& file_system = request.file_system;
   const pid_t thread_id = request.deadline.caller_thread_id;
   Rename call{make_location(directory, name), make_location(new_directory, new_name),
@@ -271,8 +278,8 @@ void handle_opendir(const Request& request, fuse_ino_t directory, fuse_file_info
   const Result<AccessReply> access =
       request.try_call_cluster(Access{InodeId{directory}, read_access}, options);
   if (!has_status(access, Status::stale)) check_result(access);
-  info->fh = file_system.directory_handles.add_handle(
-      std::make_unique<DirectoryStream>(file_system.client, file_system.scans, InodeId{directory}, options));
+  info->fh = file_system.directory_handles.add_handle(std::make_unique<DirectoryStream>(
+      file_system.client, file_system.scans, file_system.aliases.resolve_inode(InodeId{directory}), options));
   if (fuse_reply_open(request.handle, info) != 0) file_system.directory_handles.take_handle(info->fh);
 }
 
