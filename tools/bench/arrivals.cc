@@ -4,6 +4,18 @@
 #include <cmath>
 
 namespace fieldlock::bench {
+namespace {
+
+std::size_t draw_session_index(const ActorSpec& actor, Random& random) {
+  if (!actor.skew || actor.session_count < 2) return random.draw_index(actor.session_count);
+  const std::size_t busy_count = std::clamp<std::size_t>(
+      std::lround(actor.skew->session_share * actor.session_count), 1, actor.session_count - 1);
+  return random.draw_fraction() < actor.skew->job_share
+             ? random.draw_index(busy_count)
+             : busy_count + random.draw_index(actor.session_count - busy_count);
+}
+
+}  // namespace
 
 Arrivals::Arrivals(const ActorSpec& actor, Options options, Random random)
     : actor_(&actor), options_(options), random_(random), ordinal_(options.share_index) {
@@ -19,7 +31,7 @@ void Arrivals::advance() {
   } else {
     steady_seconds_ -=
         std::log1p(-random_.draw_fraction()) * static_cast<double>(options_.share_count) / options_.rate;
-    session_index_ = random_.draw_index(actor_->session_count);
+    session_index_ = draw_session_index(*actor_, random_);
   }
   constexpr double max_offset_seconds = 1e9;  // Beyond any run, and within the range of Duration.
   const double factor = options_.initial_burst.rate_factor;

@@ -64,6 +64,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(0, 1'000'000'000));
   app.add_option("--sessions", overrides.session_count, "Sessions of the first actor group")
       ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--workers", overrides.workers_per_session, "Workers of each of those sessions")
+      ->check(CLI::Range(1, 1'000'000));
   app.add_option("--seed", overrides.seed, "Seed of all random choices (default: random)");
   const auto set_temporary_names = [&overrides](const std::string& choice) {
     overrides.temporary_names = static_cast<TemporaryNames>(
@@ -135,7 +137,7 @@ std::uint64_t compute_fingerprint(std::string_view text, const Workload& workloa
   return std::hash<std::string>{}(
       fmt::format("{} {} {} {} {} {} {} {}", text, has_history, std::to_underlying(workload.temporary_names),
                   workload.rate, workload.duration.count(), workload.warmup.count(),
-                  workload.directories.front().preload_count, workload.actors.front().session_count));
+                  workload.directories.front().preload_count, workload.actors.front().get_worker_count()));
 }
 
 int report_error(std::string_view message) {
@@ -215,6 +217,7 @@ int run_command(const Arguments& arguments) {
   if (has_history) options.history = &history_service;
 
   const auto result = run_benchmark(*workload, *service, options);
+  if (*mounts) std::ranges::for_each((*mounts)->describe_failures(), options.report_progress);
   if (!result) return report_error(result.error());
   const int exit_code = result->violation_count == 0 ? 0 : violation_exit_code;
   if (process.index != 0) return exit_code;

@@ -10,6 +10,7 @@
 #include <deque>
 #include <future>
 #include <latch>
+#include <map>
 #include <mutex>
 #include <span>
 #include <utility>
@@ -79,12 +80,15 @@ class MountService::WorkerSession final : public Session {
     return created_path_hashes_;
   }
 
+  [[nodiscard]] const std::map<int, std::uint64_t>& get_failure_counts() const { return failure_counts_; }
+
   void execute_async(AnyRequest request, const CallOptions& /*options*/,
                      Callback<AnyReply> callback) override {
     WorkerCommand command = make_command(request);
     const Kind kind = command.kind;
     if (kind == Kind::create) created_path_hashes_.push_back(hash_path(command.path));
-    start_command(std::move(command), [kind, callback = std::move(callback)](int error_number) mutable {
+    start_command(std::move(command), [this, kind, callback = std::move(callback)](int error_number) mutable {
+      if (error_number != 0) ++failure_counts_[error_number];
       callback(make_result(kind, error_number));
     });
   }
@@ -133,6 +137,7 @@ class MountService::WorkerSession final : public Session {
   std::string mount_point_;
   WorkerProcess process_;
   std::vector<std::size_t> created_path_hashes_;
+  std::map<int, std::uint64_t> failure_counts_;  ///< By errno.
   std::mutex mutex_;
   ErrorCallback callback_;
   bool has_exited_ = false;
@@ -263,6 +268,18 @@ void MountService::check_contents(const TrackedDirectory& directory, const std::
       compare_next_file(*worker, queues[index]);
   }
   busy_workers.wait();
+}
+
+std::vector<std::string> MountService::describe_failures() const {
+  std::map<std::pair<std::string, int>, std::uint64_t> counts;
+  for (const auto& worker : workers_) {
+    for (const auto& [error_number, count] : worker->get_failure_counts())
+      counts[{worker->get_mount_point(), error_number}] += count;
+  }
+  std::vector<std::string> lines;
+  for (const auto& [key, count] : counts)
+    lines.push_back(fmt::format("{} steps failed on {}: {}", count, key.first, describe_errno(key.second)));
+  return lines;
 }
 
 void MountService::receive_replies() {

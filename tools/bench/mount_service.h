@@ -44,6 +44,8 @@ class MountService final : public Service {
   /// the mount with its `mount_index`.
   void check_contents(const TrackedDirectory& directory, const std::vector<ClosedFile>& files,
                       Verifier& verifier);
+  /// Returns a line for each mount and each errno of its steps. No job may be running.
+  [[nodiscard]] std::vector<std::string> describe_failures() const;
 
  private:
   class WorkerSession;

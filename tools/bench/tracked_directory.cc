@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace fieldlock::bench {
 namespace {
@@ -139,8 +140,29 @@ const InodeVersions& TrackedDirectory::find_file_versions(std::uint64_t index) c
   return index < options_.preload_count ? preloaded_versions_ : unchanged;
 }
 
+namespace {
+
+/// The multiples of the golden ratio spread every run of indexes evenly over the distribution.
+std::int64_t select_size(const std::vector<SizeRange>& ranges, std::uint64_t index) {
+  double total_weight = 0;
+  for (const SizeRange& range : ranges) total_weight += range.weight;
+  double position = std::ldexp(static_cast<double>(index * 0x9e37'79b9'7f4a'7c15U), -64) * total_weight;
+  double min_bytes = 1;
+  for (const SizeRange& range : ranges) {
+    const double end_bytes = static_cast<double>(range.max_bytes) + 1;
+    if (position < range.weight)
+      return static_cast<std::int64_t>(min_bytes * std::pow(end_bytes / min_bytes, position / range.weight));
+    position -= range.weight;
+    min_bytes = end_bytes;
+  }
+  return static_cast<std::int64_t>(ranges.back().max_bytes);
+}
+
+}  // namespace
+
 // Sizes differ between files, so that a reply about another file is detected.
 std::int64_t TrackedDirectory::get_first_size(std::uint64_t index) const {
+  if (!options_.size_ranges.empty()) return select_size(options_.size_ranges, index);
   const std::uint64_t size_count = options_.max_first_size_bytes - min_first_size_bytes + 1;
   return static_cast<std::int64_t>(min_first_size_bytes +
                                    ((index * 2'654'435'761U + options_.path.size()) % size_count));

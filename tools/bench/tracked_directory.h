@@ -105,6 +105,7 @@ class TrackedDirectory {
     SharedWrites foreign_writes;  ///< What another process writes.
     bool has_cleaner = false;     ///< A step unlinks the oldest files.
     std::string replaced_name;
+    std::vector<SizeRange> size_ranges;
   };
 
   explicit TrackedDirectory(Options options);

@@ -94,7 +94,8 @@ TrackedDirectory::Options get_model_options(const Workload& workload, std::size_
                                     .retained_file_count = spec.retained_count,
                                     .max_first_size_bytes = spec.max_first_size_bytes,
                                     .preload_count = spec.preload_count,
-                                    .process = process};
+                                    .process = process,
+                                    .size_ranges = spec.size_ranges};
   for (const ActorSpec& actor : workload.actors) {
     options.creators.push_back({actor.credentials.uid, actor.credentials.gid});
     options.has_unlinks |= has_unlinks(actor, set_index);

@@ -49,6 +49,12 @@ struct PoolSpec {
 inline constexpr std::uint64_t min_first_size_bytes = 4096;
 inline constexpr std::uint64_t default_max_first_size_bytes = 100'004'102;
 
+/// Sizes are log-uniform above the previous range's `max_bytes`, or above 0.
+struct SizeRange {
+  std::uint64_t max_bytes = 0;
+  double weight = 1;
+};
+
 struct DirectorySpec {
   std::string name;
   std::uint32_t depth = 3;
@@ -63,6 +69,7 @@ struct DirectorySpec {
   std::uint64_t preload_count = 0;  ///< For each copy.
   std::uint64_t retained_count = 0;
   std::uint64_t max_first_size_bytes = default_max_first_size_bytes;
+  std::vector<SizeRange> size_ranges;  ///< If not empty, they replace `max_first_size_bytes`.
   std::string name_template;
   std::string replaced_name;  ///< Empty: none.
   std::optional<PoolSpec> pool;
@@ -93,6 +100,12 @@ struct JobSpec {
 struct BurstSpec {
   Duration period{};
   Duration active{};
+};
+
+/// The first `session_share` of a process's sessions get `job_share` of its arrivals.
+struct SessionSkew {
+  double session_share = 0;
+  double job_share = 0;
 };
 
 /// After an idle period, the run starts at a multiple of its rate.
@@ -128,6 +141,7 @@ struct ActorSpec {
   double rate_factor = 0;  ///< Jobs per second as a multiple of Workload::rate. Both 0: closed loop.
   bool has_even_arrivals = false;
   std::optional<BurstSpec> burst;
+  std::optional<SessionSkew> skew;
   bool has_dedicated_threads = false;
   bool uses_system_calls = false;  ///< A session is a mount, and a worker a process.
   Credentials credentials;
@@ -152,8 +166,9 @@ struct Overrides {
   std::optional<double> rate;
   std::optional<double> duration_seconds;
   std::optional<double> warmup_seconds;
-  std::optional<std::uint64_t> preload_count;  ///< Of the first directory.
-  std::optional<std::uint32_t> session_count;  ///< Of the first actor group.
+  std::optional<std::uint64_t> preload_count;        ///< Of the first directory.
+  std::optional<std::uint32_t> session_count;        ///< Of the first actor group.
+  std::optional<std::uint32_t> workers_per_session;  ///< Likewise.
   std::optional<std::uint64_t> seed;
   std::optional<TemporaryNames> temporary_names;
 };

@@ -65,6 +65,21 @@ std::string read_name_template(TableReader& table) {
   return pattern;
 }
 
+void read_sizes(TableReader& table, DirectorySpec& directory) {
+  if (!table.has_key("sizes")) {
+    directory.max_first_size_bytes = table.read_number<std::uint64_t>(
+        "max_size_bytes", default_max_first_size_bytes, min_first_size_bytes, default_max_first_size_bytes);
+    return;
+  }
+  std::vector<SizeRange>& ranges = directory.size_ranges;
+  table.read_tables("sizes", [&](TableReader& range) {
+    const std::uint64_t min_bytes = ranges.empty() ? 1 : ranges.back().max_bytes + 1;
+    if (!range.has_key("max_bytes")) range.fail("max_bytes", "is required");
+    ranges.push_back({range.read_number("max_bytes", min_bytes, min_bytes, default_max_first_size_bytes),
+                      range.read_number("weight", 1.0, 1e-9, 1e9)});
+  });
+}
+
 DirectorySpec read_directory(TableReader& table, const Workload& workload, const Overrides& overrides) {
   DirectorySpec directory;
   directory.name = read_unique_name(table, workload.directories);
@@ -84,8 +99,7 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
     directory.preload_count = overrides.preload_count.value_or(directory.preload_count);
   directory.retained_count =
       std::min(table.read_number<std::uint64_t>("retain", 0, 0, max_file_count), directory.preload_count);
-  directory.max_first_size_bytes = table.read_number<std::uint64_t>(
-      "max_size_bytes", default_max_first_size_bytes, min_first_size_bytes, default_max_first_size_bytes);
+  read_sizes(table, directory);
   directory.name_template = read_name_template(table);
   directory.replaced_name = table.read_text("replaced_name", "");
   if (directory.replaced_name.contains('/')) table.fail("replaced_name", "must not contain '/'");
@@ -163,6 +177,12 @@ void read_arrivals(TableReader& table, const Workload& workload, ActorSpec& acto
   }
   actor.has_even_arrivals =
       table.read_choice("arrivals", std::array<std::string_view, 2>{"poisson", "even"}, 0) == 1;
+  if (!actor.has_even_arrivals) {
+    table.read_table("skew", [&](TableReader& skew) {
+      actor.skew = {skew.read_number("session_share", 0.1, 1e-6, 1.0),
+                    skew.read_number("job_share", 0.5, 0.0, 1.0)};
+    });
+  }
   table.read_table("burst", [&](TableReader& burst) {
     const double period_ms = burst.read_number("period_ms", 1000.0, 1.0, max_seconds);
     const double active_ms = burst.read_number("active_ms", period_ms / 10, 0.1, period_ms);
@@ -196,6 +216,8 @@ ActorSpec read_actor(TableReader& table, const Workload& workload, const Overrid
   actor.session_count = table.read_number<std::uint32_t>("sessions", 1, 1, max_worker_count);
   if (workload.actors.empty()) actor.session_count = overrides.session_count.value_or(actor.session_count);
   actor.workers_per_session = table.read_number<std::uint32_t>("workers", 1, 1, max_worker_count);
+  if (workload.actors.empty())
+    actor.workers_per_session = overrides.workers_per_session.value_or(actor.workers_per_session);
   if (actor.get_worker_count() > max_worker_count)
     table.fail("workers", fmt::format("times sessions exceeds {}", max_worker_count));
   if (table.has_key("process")) actor.process_index = table.read_number<std::uint32_t>("process", 0, 0, 9999);

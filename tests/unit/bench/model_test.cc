@@ -151,6 +151,17 @@ TEST_F(TrackedDirectoryTest, MeasuresTheLagFromTheOldestOmittedFile) {
   EXPECT_EQ(directory.get_totals_lag({3}, TimePoint{10s}), 0s);
 }
 
+TEST(SizeRangesTest, SizesAreLogUniformInEachRange) {
+  const TrackedDirectory directory{{.names = {"f{index}", ""}, .size_ranges = {{99, 1}, {9999, 3}}}};
+  std::array<int, 4> counts{};  // By the count of decimal digits.
+  for (std::uint64_t index = 0; index < 8000; ++index) {
+    ASSERT_GT(directory.get_first_size(index), 0);
+    ++counts.at(std::to_string(directory.get_first_size(index)).size() - 1);
+  }
+  for (std::size_t index = 0; index < counts.size(); ++index)
+    EXPECT_NEAR(counts.at(index), index < 2 ? 1000 : 3000, 10);
+}
+
 TEST(NamePoolTest, DetectsALostAndAResurrectedName) {
   NamePool pool{{"/a/0", "/b/1"}, 2, FileType::file};
   pool.record_initial_inode(0, InodeId{7});

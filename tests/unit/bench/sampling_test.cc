@@ -52,6 +52,15 @@ TEST(ArrivalsTest, BurstsKeepTheMeanRate) {
   EXPECT_NEAR(count, 10'000, 500);
 }
 
+TEST(ArrivalsTest, ASkewGivesTheFirstSessionsTheirShare) {
+  const ActorSpec actor{.session_count = 20, .skew = SessionSkew{.session_share = 0.1, .job_share = 0.5}};
+  std::vector<int> counts(actor.session_count);
+  Arrivals arrivals{actor, {.rate = 1}, {1, 1}};
+  for (int index = 0; index < 36'000; ++index, arrivals.advance()) ++counts.at(arrivals.get_session_index());
+  for (std::size_t index = 0; index < counts.size(); ++index)
+    EXPECT_NEAR(counts[index], index < 2 ? 9000 : 1000, 300) << index;
+}
+
 TEST(ArrivalsTest, EvenSharesInterleave) {
   const ActorSpec actor{.session_count = 3, .has_even_arrivals = true};
   Arrivals arrivals{actor, {.rate = 1, .share_index = 1, .share_count = 2}, {1, 1}};
