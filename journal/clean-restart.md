@@ -25,7 +25,7 @@ A crash beside a dead server still needs `declare-lost`. A timeout that declares
 The model has 11.3 million states with three restarts and no violation. Each of its three broken variants elects two leaders in one term.
 `restart_beside_dead_server` passes with real servers.
 
-## Not built: recovery after the loss of a majority
+## Not built then: recovery after the loss of a majority
 
 An earlier prototype continued from the surviving copies. It reused inode numbers, let the generations of write leases and so object names repeat, and left names without inodes, because each shard lost a different suffix.
-A safe command must rebuild links, counts and layouts from the surviving rows, and load them under a new epoch. Until then, the way back is a backup.
+A safe command must rebuild links, counts and layouts from the surviving rows, and load them under a new epoch. [majority-loss.md](majority-loss.md) has that command.

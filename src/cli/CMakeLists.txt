@@ -1,4 +1,4 @@
-add_component(cli fieldlock_json fieldlock_client fieldlock_cluster fieldlock_content_library fieldlock_history fieldlock_maintenance_client fieldlock_mount fieldlock_net)
+add_component(cli fieldlock_json fieldlock_client fieldlock_cluster fieldlock_content_library fieldlock_history fieldlock_maintenance_client fieldlock_mount fieldlock_net fieldlock_recovery)
 target_compile_definitions(fieldlock_cli PRIVATE FIELDLOCK_VERSION="${PROJECT_VERSION}")
 
 # The executable contains the library of `fieldlock run`.

@@ -208,6 +208,7 @@ void add_cluster_commands(CommandLine& command_line) {
   add_directory_commands(command_line, *parent);
   add_administration_commands(command_line, *parent);
   add_membership_commands(command_line, *parent);
+  add_recover_command(command_line, *parent);
   add_upgrade_command(command_line, *parent);
 }
 

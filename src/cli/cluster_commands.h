@@ -16,6 +16,7 @@ void add_server_ids_argument(const Command& command, std::vector<std::uint32_t>&
                              const char* description);
 
 void add_membership_commands(CommandLine& command_line, CLI::App& parent);
+void add_recover_command(CommandLine& command_line, CLI::App& parent);
 void add_upgrade_command(CommandLine& command_line, CLI::App& parent);
 
 }  // namespace fieldlock::cli

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "cli/backup_output.h"
 #include "cli/data_directory_commands.h"
 #include "cli/maintenance/backup.h"
 #include "cli/maintenance/restore.h"
@@ -118,33 +119,12 @@ void print_backup_summary(const BackupSummary& summary, const Invocation& invoca
   });
 }
 
-BackupReport write_backup(const fs::path& path, const MaintenanceArguments& arguments,
-                          const Invocation& invocation) {
-  std::ofstream output{path, std::ios::binary};
-  if (!output) throw CommandError{fmt::format("cannot open {:?}: {}", path.string(), describe_errno())};
-  return run_job("backup", arguments, invocation,
-                 [&](MaintenanceSession& session) { return back_up_cluster(session, output); });
-}
-
 int run_backup(const MaintenanceArguments& arguments, const Invocation& invocation) {
-  if (fs::exists(fs::symlink_status(arguments.path)))
-    throw CommandError{fmt::format("{:?} exists; a backup replaces no file", arguments.path)};
-  const fs::path partial_path =
-      fmt::format("{}.{:08x}.partial", arguments.path, static_cast<std::uint32_t>(read_random_seed()));
-  // A backup reveals every name and xattr. A default ACL overrides the umask, but not the mode of open.
-  if (const OrError<> created = create_private_file(partial_path); !created)
-    throw CommandError{created.error()};
   BackupReport report;
-  try {
-    report = write_backup(partial_path, arguments, invocation);
-  } catch (const CommandError&) {
-    std::error_code ignored_error;
-    fs::remove(partial_path, ignored_error);
-    throw;
-  }
-  if (const OrError<> published = publish_file(partial_path, arguments.path); !published)
-    throw CommandError{
-        fmt::format("{}; the complete backup is {:?}", published.error(), partial_path.string())};
+  create_backup_file(arguments.path, [&](std::ostream& output) {
+    report = run_job("backup", arguments, invocation,
+                     [&](MaintenanceSession& session) { return back_up_cluster(session, output); });
+  });
   const std::int64_t pause_us = report.longest_pause / 1us;
   std::string details = fmt::format("Writes paused for {} us at most.", pause_us);
   if (report.has_pinned_contents) {

@@ -160,7 +160,8 @@ Task<OrError<>> Cut::send_notes() {
   co_return {};
 }
 
-Task<OrError<>> Cut::add_committed_unlinks(ShardId shard, std::span<const StagedUnlink> unlinks) {
+Task<OrError<>> Cut::add_committed_unlinks(ShardId shard, std::span<const StagedUnlink> unlinks,
+                                           CommitEvidence& evidence) {
   while (!unlinks.empty()) {
     const auto batch = unlinks.first(std::min(unlinks.size(), LookupQuery::max_key_count));
     unlinks = unlinks.subspan(batch.size());
@@ -172,7 +173,7 @@ Task<OrError<>> Cut::add_committed_unlinks(ShardId shard, std::span<const Staged
       co_return make_failure("shard {} sent malformed rows", std::to_underlying(shard));
     for (std::size_t index = 0; index < batch.size(); ++index) {
       if (!has_first_link((*values)[index].transform(decode_row<InodeRow>)))
-        notes_.committed_transactions.push_back(batch[index].transaction);
+        evidence.add_committed(batch[index].transaction);
     }
   }
   co_return {};
@@ -186,37 +187,20 @@ Task<OrError<>> Cut::resolve_transactions() {
       co_await read_rows(RowKind::restore, [&](ShardId, const KeyValue&) { is_restoring = true; });
   if (!result) co_return result;
   if (is_restoring) co_return make_failure("the cluster holds an unfinished restore");
+  CommitEvidence evidence;
   result = co_await read_rows(RowKind::decision, [&](ShardId /*shard*/, const KeyValue& row) {
-    notes_.committed_transactions.push_back(parse_transaction_key(row.key));
+    evidence.add_committed(parse_transaction_key(row.key));
   });
   if (!result) co_return result;
-  std::set<std::pair<TransactionId, ShardId>> prepared_shares;
-  std::map<TransactionId, std::vector<ShardId>> staged_participants;
-  std::map<ShardId, std::vector<StagedUnlink>> staged_unlinks;
   result = co_await read_rows(RowKind::prepared, [&](ShardId shard, const KeyValue& row) {
-    const TransactionId id = parse_transaction_key(row.key);
-    prepared_shares.emplace(id, shard);
-    if (id.coordinator != shard) return;
-    auto [participants, inode] = decode_row<PreparedRow>(row.value).commit_condition;
-    if (inode == InodeId{}) {
-      staged_participants[id] = std::move(participants);
-    } else {
-      staged_unlinks[get_home_shard(inode)].push_back({id, inode});
-    }
+    evidence.add_prepared_row(shard, row.key, row.value);
   });
   if (!result) co_return result;
-  for (const auto& [shard, unlinks] : staged_unlinks) {
-    result = co_await add_committed_unlinks(shard, unlinks);
+  for (const auto& [shard, unlinks] : evidence.get_staged_unlinks()) {
+    result = co_await add_committed_unlinks(shard, unlinks, evidence);
     if (!result) co_return result;
   }
-  std::vector<TransactionId>& committed = notes_.committed_transactions;
-  for (const auto& [id, participants] : staged_participants) {
-    if (std::ranges::all_of(participants,
-                            [&](ShardId shard) { return prepared_shares.contains({id, shard}); }))
-      committed.push_back(id);
-  }
-  std::ranges::sort(committed);
-  committed.erase(std::ranges::unique(committed).begin(), committed.end());
+  notes_.committed_transactions = evidence.list_committed();
   is_resolved_ = true;
   co_return co_await send_notes();
 }

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "cli/maintenance/commit_evidence.h"
 #include "cli/maintenance/maintenance_session.h"
 
 namespace fieldlock {
@@ -71,10 +72,7 @@ class Cut {
   Task<OrError<>> read_rows(RowKind kind, std::function<void(ShardId, const KeyValue&)> visit);
 
  private:
-  struct StagedUnlink {
-    TransactionId transaction;
-    InodeId inode{};
-  };
+  using StagedUnlink = CommitEvidence::StagedUnlink;
 
   Task<OrError<>> take_cut();
   Task<Result<void>> attempt_cut();
@@ -84,7 +82,8 @@ class Cut {
   Task<Result<void>> choose_positions();
   Task<Result<void>> seal_images();
   /// Notes those of `unlinks` as committed whose link `shard`, their last agent, has removed.
-  Task<OrError<>> add_committed_unlinks(ShardId shard, std::span<const StagedUnlink> unlinks);
+  Task<OrError<>> add_committed_unlinks(ShardId shard, std::span<const StagedUnlink> unlinks,
+                                        CommitEvidence& evidence);
   Task<OrError<>> send_notes();
   Task<> renew_periodically();
   void drop_server(ServerId server, const Error& error);

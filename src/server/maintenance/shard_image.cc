@@ -7,22 +7,6 @@
 #include "server/storage/change_coalescer.h"
 
 namespace fieldlock {
-namespace {
-
-class ChangedRows final : public PairSource {
- public:
-  ChangedRows(const PairSource& base, const ChangeSet& changes) : base_(base), changes_(changes) {}
-
-  void scan(std::string_view begin, std::string_view end, Visitor visit) const override {
-    changes_.scan(base_, begin, end, visit);
-  }
-
- private:
-  const PairSource& base_;
-  const ChangeSet& changes_;
-};
-
-}  // namespace
 
 std::optional<std::string> find_value(const PairSource& rows, std::string_view key) {
   std::optional<std::string> found_value;

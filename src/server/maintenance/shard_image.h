@@ -40,6 +40,20 @@ class ChangeSet {
   std::vector<Slot> slots_;
 };
 
+/// The rows of `base` after `changes`. Both must outlive it.
+class ChangedRows final : public PairSource {
+ public:
+  ChangedRows(const PairSource& base, const ChangeSet& changes) : base_(base), changes_(changes) {}
+
+  void scan(std::string_view begin, std::string_view end, Visitor visit) const override {
+    changes_.scan(base_, begin, end, visit);
+  }
+
+ private:
+  const PairSource& base_;
+  const ChangeSet& changes_;
+};
+
 /// One replica's rows at a cut: a StoreView, and the log entries from there to the cut. Thread-safe.
 class ShardImage {
  public:

@@ -2,15 +2,12 @@
 #include "server/namespace/step_applier.h"
 
 namespace fieldlock {
-namespace {
 
 void count_entry(Contribution& contribution, const EntryRow& entry, int sign) {
   (entry.type == FileType::directory ? contribution.direct.subdirectory_count
                                      : contribution.direct.file_count) += sign;
   if (entry.accounted) contribution.nested.add(entry.accounted->counts, sign);
 }
-
-}  // namespace
 
 void StepApplier::change_entry(InodeId directory, std::string_view name, const EntryRow* entry,
                                bool is_counted) const {

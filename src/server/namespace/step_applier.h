@@ -77,4 +77,7 @@ void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row);
 /// Adds `byte_count` of `inode` to this shard's contribution to `directory`.
 void add_bytes(Workspace& workspace, InodeId directory, InodeId inode, std::int64_t byte_count);
 
+/// Adds the name `entry` to the counts of `contribution`, or with `sign` -1 subtracts it.
+void count_entry(Contribution& contribution, const EntryRow& entry, int sign);
+
 }  // namespace fieldlock

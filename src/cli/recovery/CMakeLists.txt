@@ -1,0 +1,1 @@
+add_component(recovery fieldlock_config fieldlock_maintenance_client fieldlock_store_backends)
