@@ -49,6 +49,9 @@ struct CallOptions {
   std::optional<std::uint32_t> accounted_uid{};
   /// The name under which `fieldlock top` counts the call. Servers keep its last 128 bytes.
   std::shared_ptr<const std::string> job{};
+  /// Of a create, a mkdir, a symlink, or a change of an inode's attributes: the reply also caches that inode
+  /// and its new name for about 2 s, which saves the round trip of a stat that follows.
+  bool should_cache_result = false;
 };
 
 struct ClusterOptions {

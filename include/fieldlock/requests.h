@@ -107,6 +107,8 @@ struct Stat {
   /// The same stat will follow soon. The answer is then cached for a short time, even if the file is rarely
   /// read.
   bool is_prefetch = false;
+  /// The reply omits these of `groups` if the cache has all the others.
+  Groups optional_groups = Groups::none;
 };
 struct Access {
   using Reply = AccessReply;

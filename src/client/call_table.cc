@@ -135,6 +135,7 @@ void CallTable::adopt_chained_mutation(Exchange& exchange, const Exchange& looku
   context_.record("client.chained_mutation");
   exchange.call.call_id = lookup.call.call_id;
   exchange.frame_number = channel_.get_frame_number();
+  exchange.return_position = lookup.return_position;
   channel_.expect_result();
 }
 
@@ -190,7 +191,9 @@ void CallTable::send(Exchange& exchange) {
     } else {
       mutation->epoch = channel_.get_request_epoch();
     }
+    return_grants(*mutation);
   }
+  exchange.return_position = cache_.get_return_position();
   exchange.call.timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(exchange.deadline - now).count();
   exchange.call.sent_time = now;
   exchange.frame_number = channel_.get_frame_number();
@@ -198,6 +201,16 @@ void CallTable::send(Exchange& exchange) {
   signatures_.attach_handles(exchange.call);
   exchange.call.job_number = exchange.job.empty() ? 0 : channel_.announce_job(exchange.job);
   channel_.send(exchange.call);
+}
+
+void CallTable::return_grants(const Mutation& mutation) {
+  const GrantReturn grant_return{returner_.take_returned_keys(mutation, context_.get_time())};
+  if (grant_return.keys.empty()) return;
+  context_.record("client.grant_return");
+  // The only call is the mutation, which is not in flight.
+  if (exchanges_.size() == 1) cache_.forget_returned_keys();
+  cache_.return_grants(grant_return.keys);
+  channel_.send(grant_return);
 }
 
 void CallTable::back_off(Exchange& exchange) {
@@ -261,12 +274,28 @@ bool CallTable::handle_result(CallResult& result) {
   pacer_.record_answer(exchange->flow, context_.get_time());
   signatures_.record_handles(result.handles);
   if (const auto* read = std::get_if<ReadCall>(&exchange->call.body)) {
-    cache_.insert(*read, std::get<ReadResult>(result.body), context_.get_time());
+    cache_.insert(read->target, read->further_steps, std::get<ReadResult>(result.body),
+                  exchange->return_position, context_.get_time());
   }
   exchange->result = &result.body;
   exchange->unreachable_inode = result.unreachable_inode;
   complete(*exchange);
   send_paced_calls();
+  return true;
+}
+
+bool CallTable::handle_grants(const MutationGrants& grants) {
+  const Exchange* exchange = find_exchange(grants.call_id);
+  if (exchange == nullptr) return true;
+  const auto* mutation = std::get_if<Mutation>(&exchange->call.body);
+  const ReadResult& result = grants.result;
+  if (mutation == nullptr || !exchange->frame_number || !result.value || !is_valid_read_result({}, result))
+    return false;
+  context_.record("client.mutation_grants");
+  cache_.insert(mutation->target, {}, result, exchange->return_position, context_.get_time());
+  // The paths beneath a directory keep using its keys.
+  if (const Attributes& attributes = result.value->attributes; attributes.type != FileType::directory)
+    returner_.record_mutation_grants(mutation->target, attributes.inode, context_.get_time());
   return true;
 }
 

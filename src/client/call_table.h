@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "client/channel.h"
+#include "client/grant_returner.h"
 #include "client/handle_signatures.h"
 #include "client/send_pacer.h"
 
@@ -26,6 +27,7 @@ struct CallContext {
   std::vector<LockFence> lock_fences;             ///< Of a mutation.
   std::uint32_t accounted_uid = 0;
   std::shared_ptr<const std::string> job{};
+  bool should_cache_result = false;
 
   /// Returns whether lookups reserve their names. One stale inode usually means a removal, and two mean that
   /// a name keeps being replaced.
@@ -53,6 +55,7 @@ struct Exchange {
   bool is_paced = false;                      ///< It waits in the SendPacer.
   TimePoint send_time;                        ///< The end of the backoff.
   std::optional<std::uint64_t> frame_number;  ///< Set while a copy is sent and unanswered.
+  ReturnedKeys::Position return_position{};   ///< Of that copy.
   unsigned refusal_count = 0;
   std::uint64_t leader_id = 0;  ///< The equal read whose answer this one waits for.
   std::vector<std::uint64_t> follower_ids;
@@ -113,11 +116,13 @@ class CallTable final : private ChannelObserver {
   void handle_loss() override;
   void handle_overload(CallFlow flow) override { pacer_.record_overload(flow, context_.get_time()); }
   [[nodiscard]] bool handle_result(CallResult& result) override;
+  [[nodiscard]] bool handle_grants(const MutationGrants& grants) override;
 
   [[nodiscard]] bool start(Exchange& exchange, CallContext& call, std::coroutine_handle<> waiter);
   [[nodiscard]] bool join_equal_read(Exchange& exchange);
   void send_if_ready(Exchange& exchange);
   void send(Exchange& exchange);
+  void return_grants(const Mutation& mutation);
   void send_paced_calls();
   void back_off(Exchange& exchange);
   void complete(Exchange& exchange);
@@ -130,6 +135,7 @@ class CallTable final : private ChannelObserver {
   HandleSignatures& signatures_;
   Channel channel_;
   SendPacer pacer_;
+  GrantReturner returner_{cache_};
   absl::btree_map<std::uint64_t, Entry> exchanges_;
   absl::flat_hash_map<ReadKey, Exchange*> latest_shareable_reads_;
   std::uint64_t last_call_id_ = 0;

@@ -78,7 +78,10 @@ void Channel::send(const Call& call) {
   if (std::holds_alternative<FileLockCall>(call.body))
     window_end_time_ = now + std::max(min_window_duration, lease_duration_);
   // The renewal goes first, because a grant that arrives before the lease is ignored.
-  const bool needs_lease = std::holds_alternative<ReadCall>(call.body) && !cache_.is_lease_valid(now);
+  const auto* mutation = std::get_if<Mutation>(&call.body);
+  const bool requests_grants =
+      mutation != nullptr ? mutation->requests_grants : std::holds_alternative<ReadCall>(call.body);
+  const bool needs_lease = requests_grants && !cache_.is_lease_valid(now);
   const bool is_nearly_due = now - last_renewal_time_ >= get_renewal_interval() * 3 / 4;
   if (!unanswered_renewal_time_ && (is_suspended_ || needs_lease || is_nearly_due)) renew_lease();
   // With a long lease, the next renewal is too distant to detect a failure in time.
@@ -86,12 +89,14 @@ void Channel::send(const Call& call) {
     set_timer(now + max_renewal_interval);
   }
   // The path of a mutation is no use of the cache that would justify early renewals.
-  if (std::holds_alternative<Mutation>(call.body)) record_use();
+  if (mutation != nullptr) record_use();
   ++unanswered_call_count_;
   queue_message(call);
 }
 
 void Channel::send(const ReleaseName& release) { queue_message(release); }
+
+void Channel::send(const GrantReturn& grant_return) { queue_message(grant_return); }
 
 void Channel::send_release(const ResultRelease& release) {
   if (server_) queue_message(release);
@@ -185,6 +190,9 @@ void Channel::dispatch(ServerMessage& message) {
           [&](CallResult& result) {
             if (unanswered_call_count_ > 0) --unanswered_call_count_;
             if (!observer_.handle_result(result)) fail_over("result does not match its call");
+          },
+          [&](MutationGrants& grants) {
+            if (!observer_.handle_grants(grants)) fail_over("grants do not match their call");
           },
           [&](LeaseUpdate& update) {
             update_lease(update);

@@ -31,6 +31,8 @@ class ChannelObserver {
   virtual void handle_overload(CallFlow flow) = 0;
   /// Returns false if `result` violates the protocol.
   [[nodiscard]] virtual bool handle_result(CallResult& result) = 0;
+  /// Likewise.
+  [[nodiscard]] virtual bool handle_grants(const MutationGrants& grants) = 0;
 };
 
 /// A session's connection to its current server: frames, lease renewal, revokes and failure detection.
@@ -62,6 +64,7 @@ class Channel {
   /// Records that the server has started a chained mutation.
   void expect_result() { ++unanswered_call_count_; }
   void send(const ReleaseName& release);
+  void send(const GrantReturn& grant_return);
   /// Does nothing without a server.
   void send_release(const ResultRelease& release);
   /// Sends the queued messages. With several calls in flight, frames are half a round trip apart.

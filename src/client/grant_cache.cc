@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t bytes_per_weight_unit = 256;
 
-bool has_grant(const std::optional<InodeValue>& value) { return value && value->granted != Groups::none; }
+bool has_granted_group(const std::optional<InodeValue>& value) { return value && value->granted != Groups::none; }
 
 bool is_directory(const CachedName& name) {
   return name.binding && name.binding->type == FileType::directory;
@@ -50,28 +50,46 @@ void GrantCache::update_lease(const LeaseUpdate& update, TimePoint now) {
   lease_expiry_ = update.sent_time + subtract_drift(update.duration);
 }
 
-void GrantCache::insert_lookup(InodeId directory, const std::string& name, const auto& result) {
+void GrantCache::insert_lookup(InodeId directory, const std::string& name, const auto& result,
+                               ReturnedKeys::Position position) {
   if (result.is_name_granted && !name.empty() &&
       (result.status == Status::ok || result.status == Status::not_found)) {
-    insert_name(directory, name, result.value);
+    const GrantKey key = make_name_key(directory, name);
+    if (returned_keys_.permits_grant(key, position)) insert_name(key, name, result.value);
   }
-  if (has_grant(result.value)) insert_inode(*result.value);
+  if (has_granted_group(result.value)) insert_inode(*result.value, position);
 }
 
-void GrantCache::insert(const ReadCall& read, const ReadResult& result, TimePoint now) {
-  const bool may_have_grants = result.is_name_granted || has_grant(result.directory) ||
-                               has_grant(result.value) || !result.further_results.empty();
+void GrantCache::insert(const Target& target, std::span<const PathStep> further_steps,
+                        const ReadResult& result, ReturnedKeys::Position position, TimePoint now) {
+  const bool may_have_grants = result.is_name_granted || has_granted_group(result.directory) ||
+                               has_granted_group(result.value) || !result.further_results.empty();
   if (!is_lease_valid(now) || !may_have_grants) return;
   const std::scoped_lock hold{lock_};
-  if (has_grant(result.directory)) insert_inode(*result.directory);
-  insert_lookup(read.target.inode, read.target.name, result);
+  if (has_granted_group(result.directory)) insert_inode(*result.directory, position);
+  insert_lookup(target.inode, target.name, result, position);
   const std::optional<InodeValue>* directory = &result.value;
   for (std::size_t index = 0; index < result.further_results.size(); ++index) {
-    insert_lookup((*directory)->attributes.inode, read.further_steps[index].name,
-                  result.further_results[index]);
+    insert_lookup((*directory)->attributes.inode, further_steps[index].name, result.further_results[index],
+                  position);
     directory = &result.further_results[index].value;
   }
   if (weight_ > capacity_) evict_oldest_half();
+}
+
+GrantKey GrantCache::make_name_key(InodeId directory, std::string_view name) const {
+  return GrantKey::for_name(directory, hash_name(name_hash_seed_, directory, name));
+}
+
+bool GrantCache::has_grant(const GrantKey& key) const {
+  if (key.group == Groups::none) return names_.contains(NameKey{key.inode, key.name_hash});
+  const InodeValue* value = find_inode(key.inode);
+  return value != nullptr && has_any(value->granted, key.group);
+}
+
+void GrantCache::return_grants(std::span<const GrantKey> keys) {
+  revoke(keys);
+  for (const GrantKey& key : keys) returned_keys_.record_return(key);
 }
 
 void GrantCache::revoke(std::span<const GrantKey> keys) {
@@ -98,10 +116,10 @@ void GrantCache::renew_directory_version() {
   directory_version_ = last_version.fetch_add(1, std::memory_order_relaxed) + 1;
 }
 
-void GrantCache::insert_name(InodeId directory, const std::string& name,
+void GrantCache::insert_name(const GrantKey& key, const std::string& name,
                              const std::optional<InodeValue>& value) {
   // A different name with the same hash is replaced, which drops its grant silently.
-  auto& entry = names_[NameKey{directory, hash_name(name_hash_seed_, directory, name)}];
+  auto& entry = names_[NameKey{key.inode, key.name_hash}];
   if (is_directory(entry.value)) renew_directory_version();
   entry.value = CachedName{.name = name};
   if (value) {
@@ -111,8 +129,13 @@ void GrantCache::insert_name(InodeId directory, const std::string& name,
   update_weight(entry, entry.value.link_target.size());
 }
 
-void GrantCache::insert_inode(const InodeValue& value) {
-  const Groups groups = value.granted & value.attributes.get_groups() & Groups::simple;
+void GrantCache::insert_inode(const InodeValue& value, ReturnedKeys::Position position) {
+  Groups groups = value.granted & value.attributes.get_groups() & Groups::simple;
+  for (const Groups group : simple_groups) {
+    if (has_any(groups, group) &&
+        !returned_keys_.permits_grant(GrantKey::for_group(value.attributes.inode, group), position))
+      groups = groups - group;
+  }
   if (groups == Groups::none) return;
   auto& entry = inodes_[value.attributes.inode];
   InodeValue& cached = entry.value;

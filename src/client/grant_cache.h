@@ -14,6 +14,7 @@
 #include "client/reader_writer_lock.h"
 #include "common/base/clock.h"
 #include "common/protocol/client_messages.h"
+#include "common/protocol/returned_keys.h"
 
 namespace fieldlock::client {
 
@@ -60,9 +61,18 @@ class GrantCache {
   /// The cache must be empty.
   void set_name_hash_seed(std::uint64_t name_hash_seed);
   void update_lease(const LeaseUpdate& update, TimePoint now);
-  /// Stores what `result`, the answer to `read`, grants.
-  void insert(const ReadCall& read, const ReadResult& result, TimePoint now);
+  /// Stores what `result` grants. It answers a read of `target` and `further_steps`, sent at `position`.
+  void insert(const Target& target, std::span<const PathStep> further_steps, const ReadResult& result,
+              ReturnedKeys::Position position, TimePoint now);
   void revoke(std::span<const GrantKey> keys);
+
+  [[nodiscard]] GrantKey make_name_key(InodeId directory, std::string_view name) const;
+  [[nodiscard]] bool has_grant(const GrantKey& key) const;
+  /// Drops `keys`, which the caller sends in a GrantReturn before any further call.
+  void return_grants(std::span<const GrantKey> keys);
+  [[nodiscard]] ReturnedKeys::Position get_return_position() const { return returned_keys_.get_position(); }
+  /// Needs a session without a call in flight.
+  void forget_returned_keys() { returned_keys_.forget_keys(); }
 
  private:
   template <class Value>
@@ -76,9 +86,10 @@ class GrantCache {
   void clear();
   void renew_directory_version();
   /// `result` is a ReadResult or a PathStepResult.
-  void insert_lookup(InodeId directory, const std::string& name, const auto& result);
-  void insert_name(InodeId directory, const std::string& name, const std::optional<InodeValue>& value);
-  void insert_inode(const InodeValue& value);
+  void insert_lookup(InodeId directory, const std::string& name, const auto& result,
+                     ReturnedKeys::Position position);
+  void insert_name(const GrantKey& key, const std::string& name, const std::optional<InodeValue>& value);
+  void insert_inode(const InodeValue& value, ReturnedKeys::Position position);
   void revoke_group(InodeId inode, Groups group);
   template <class Value>
   void update_weight(Entry<Value>& entry, std::size_t byte_count);
@@ -96,6 +107,7 @@ class GrantCache {
   std::size_t capacity_;
   std::size_t weight_ = 0;
   std::uint64_t inserted_weight_ = 0;
+  ReturnedKeys returned_keys_;
 };
 
 }  // namespace fieldlock::client

@@ -67,7 +67,8 @@ std::optional<InodeRead> plan_inode_read(const AnyRequest& request) {
             return InodeRead{
                 stat.location,
                 {.follow = stat.follow,
-                 .selection = {.groups = stat.groups & Groups::all, .is_prefetch = stat.is_prefetch}}};
+                 .selection = {.groups = stat.groups & Groups::all, .is_prefetch = stat.is_prefetch},
+                 .optional_groups = stat.optional_groups}};
           },
           [](const Access& access) { return plan_access(access); },
           [](const GetXattr& get) -> Plan {

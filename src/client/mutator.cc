@@ -109,7 +109,8 @@ Task<Result<AnyReply>> Mutator::run_mutation(const AnyRequest& request, Mutation
                                                    : Mutation{.client = context_.get_client_id(),
                                                               .credentials = call.credentials,
                                                               .fences = select_fences(plan),
-                                                              .operation = std::move(plan.operation)});
+                                                              .operation = std::move(plan.operation),
+                                                              .requests_grants = call.should_cache_result});
   // A fenced caller can still take and release explicit locks, which change no file.
   if (is_write && !pending) mutation.lock_fences = remove_duplicates(std::move(call.lock_fences));
   if (mutation.lock_fences.size() > max_lock_fence_count) {
@@ -314,11 +315,7 @@ Result<AnyReply> Mutator::make_reply(const MutationPlan& plan, const Mutation& m
                   lock->replaced_holds);
     return LockReply{result.token, result.inode};
   }
-  if (std::holds_alternative<CreateOperation>(operation) ||
-      std::holds_alternative<MkdirOperation>(operation) ||
-      std::holds_alternative<SymlinkOperation>(operation)) {
-    return InodeReply{result.inode};
-  }
+  if (is_creation(operation)) return InodeReply{result.inode};
   return EmptyReply{};
 }
 

@@ -190,7 +190,7 @@ void PathWalk::take_name_step() {
 void PathWalk::finish_at_inode() {
   const bool needs_value = !type_ || has_any(options_.selection.groups, get_applicable_groups(*type_));
   if (needs_value) {
-    value_ = find_value(options_.selection);
+    value_ = find_value(options_.selection, options_.optional_groups);
     if (value_ == nullptr) return read_inode(options_.selection, false);
     type_ = value_->attributes.type;
     link_target_ = value_->link_target;
@@ -331,13 +331,13 @@ std::optional<Status> PathWalk::check_search() {
   return is_searchable_ ? Status::ok : Status::access_denied;
 }
 
-const InodeValue* PathWalk::find_value(const Selection& selection) {
+const InodeValue* PathWalk::find_value(const Selection& selection, Groups optional_groups) {
   if (answer_ && !is_answer_outdated_ && answer_->attributes.inode == inode_ &&
       covers_selection(*answer_, answer_->attributes.get_groups(), selection)) {
     return &*answer_;
   }
   const InodeValue* cached = cache_ != nullptr ? cache_->find_inode(inode_) : nullptr;
-  return cached != nullptr && covers_selection(*cached, cached->granted, selection) ? cached : nullptr;
+  return cached != nullptr && covers_selection(*cached, cached->granted | optional_groups, selection) ? cached : nullptr;
 }
 
 bool PathWalk::is_plain_last_name() const {

@@ -27,6 +27,7 @@ struct WalkOptions {
   WalkGoal goal = WalkGoal::inode;
   bool follow = true;  ///< Whether a symlink in the last component is followed.
   Selection selection;
+  Groups optional_groups = Groups::none;  ///< Of `selection`. They alone cause no read.
 };
 
 [[nodiscard]] inline bool is_same_user(const Credentials& left, const Credentials& right) {
@@ -111,7 +112,7 @@ class PathWalk {
   /// Returns whether the current inode is a directory that may be searched. Otherwise the state changes.
   [[nodiscard]] bool require_search();
   [[nodiscard]] std::optional<Status> check_search();
-  [[nodiscard]] const InodeValue* find_value(const Selection& selection);
+  [[nodiscard]] const InodeValue* find_value(const Selection& selection, Groups optional_groups = Groups::none);
   [[nodiscard]] bool is_plain_last_name() const;
 
   const Location& location_;

@@ -201,6 +201,7 @@ void SessionCore::execute(AnyRequest request, CallOptions options, Callback<AnyR
   call.lock_fences = std::move(options.lock_fences);
   call.accounted_uid = options.accounted_uid.value_or(0);
   call.job = std::move(options.job);
+  call.should_cache_result = options.should_cache_result;
   state_->tasks.spawn(state_->run_call(std::move(request), std::move(call), std::move(callback)));
 }
 

@@ -235,7 +235,8 @@ void Workload::resend_unknown_call(Worker& worker, std::function<void()> resume)
 
 void Workload::execute(Worker& worker, AnyRequest request, const Credentials& credentials,
                        Continuation continuation) {
-  const CallOptions options{credentials, draw_timeout()};
+  const CallOptions options{
+      .credentials = credentials, .timeout = draw_timeout(), .should_cache_result = random_.draw_percent(50)};
   worker.client->execute(std::move(request), options, track_result(worker, std::move(continuation)));
 }
 

@@ -255,7 +255,7 @@ struct ReleaseName {
 struct Receipt {};
 
 using ClientMessage = std::variant<Hello, Call, RenewLease, RevokeAcknowledgement, Goodbye, ResultRelease,
-                                   ReleaseName, Receipt, SelectVersion, JobName>;
+                                   ReleaseName, Receipt, SelectVersion, JobName, GrantReturn>;
 
 struct Welcome {
   std::uint64_t name_hash_seed = 0;
@@ -346,8 +346,15 @@ struct ConnectionLimitNotice {};
 /// The client answers at once with a Receipt, which shows that it has read all earlier results.
 struct ReceiptRequest {};
 
+/// May precede the CallResult of a Mutation with `requests_grants` that has succeeded. `result` is that of a
+/// read of the mutation's target after its commit.
+struct MutationGrants {
+  std::uint64_t call_id = 0;
+  ReadResult result;
+};
+
 using ServerMessage =
     std::variant<Welcome, Rejection, CallResult, LeaseUpdate, Revoke, ServerAddresses, OverloadNotice,
-                 Redirect, ConnectionLimitNotice, ReceiptRequest, LeaseRecall>;
+                 Redirect, ConnectionLimitNotice, ReceiptRequest, LeaseRecall, MutationGrants>;
 
 }  // namespace fieldlock

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "fieldlock/types.h"
 
@@ -32,6 +33,12 @@ struct GrantKey {
   friend State AbslHashValue(State state, const GrantKey& key) {  // NOLINT(readability-identifier-naming)
     return State::combine(std::move(state), key.inode, key.group, key.name_hash);
   }
+};
+
+/// Client to session server, or holder to authority. The sender has dropped `keys`, and ignores grants on them
+/// in the replies to its earlier requests. The receiver handles it before any later request. It has no answer.
+struct GrantReturn {
+  std::vector<GrantKey> keys;
 };
 
 }  // namespace fieldlock

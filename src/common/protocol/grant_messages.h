@@ -97,7 +97,7 @@ struct HolderMessage {
 struct IssuerMessage {
   ShardId shard{};
   Term term{};
-  std::variant<Reassertion, ServerLeaseRenewal, RecallAcknowledgement, ServerLeaseRelease> body;
+  std::variant<Reassertion, ServerLeaseRenewal, RecallAcknowledgement, ServerLeaseRelease, GrantReturn> body;
 };
 
 }  // namespace fieldlock

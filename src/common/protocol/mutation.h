@@ -212,6 +212,13 @@ using Operation =
                  SetTimesOperation, SetXattrOperation, RemoveXattrOperation, LockOperation, UnlockOperation,
                  ContentOperation, SetAclOperation, FinishImportOperation>;
 
+/// Returns whether `operation` makes a new inode.
+inline bool is_creation(const Operation& operation) {
+  return std::holds_alternative<CreateOperation>(operation) ||
+         std::holds_alternative<MkdirOperation>(operation) ||
+         std::holds_alternative<SymlinkOperation>(operation);
+}
+
 /// An explicit lock that the client believes it holds. A write to one of `groups` fails with lock_lost unless
 /// the lock is still held under `token`.
 struct Fence {
@@ -248,6 +255,7 @@ struct Mutation {
   Operation operation;
   std::vector<SequenceRange> retained_sequences;  ///< Ascending and disjoint.
   std::vector<LockFence> lock_fences;             ///< It fails with Status::no_locks if one has lost a lock.
+  bool requests_grants = false;                   ///< See MutationGrants.
 };
 
 enum class MutationOutcome : std::uint8_t {

@@ -31,6 +31,13 @@ struct ShardMutation {
   /// The mutation is resent, and no longer permitted. It gets the result of an earlier copy, or
   /// Status::retry.
   bool is_voided = false;
+  /// As in ShardRead. With it, the reply to a success may be a MutationWithRead.
+  std::optional<TimePoint> sent_time{};
+};
+
+struct MutationWithRead {
+  MutationResult result;
+  ShardReadResult read;  ///< Of the simple groups of the mutation's target, after its commit.
 };
 
 /// The sender awaits no reply to the copy `request_id`, or to earlier copies of that request. The authority
@@ -108,7 +115,7 @@ using ShardReplyBody =
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome,
                  ContributionReply, ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult,
                  FileLockResult, DelegationResult, ReadDropped, ContributionChanges, FileResult,
-                 CollectionResult, HandleKey>;
+                 CollectionResult, HandleKey, MutationWithRead>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -58,9 +58,7 @@ ActiveCall& ActiveCallTable::add_call(Session& session, Call& call, UserLoad& us
   active.deadline = active.start_time + timeout;
   const auto* mutation = std::get_if<Mutation>(&call.body);
   active.is_lock_request = mutation != nullptr && is_lock_request(mutation->operation);
-  active.is_creation = mutation != nullptr && (std::holds_alternative<CreateOperation>(mutation->operation) ||
-                                               std::holds_alternative<MkdirOperation>(mutation->operation) ||
-                                               std::holds_alternative<SymlinkOperation>(mutation->operation));
+  active.is_creation = mutation != nullptr && is_creation(mutation->operation);
   active.handles = std::move(call.handles);
   active.user = &user;
   user.weight += active.weight;

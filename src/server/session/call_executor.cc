@@ -153,17 +153,48 @@ void CallExecutor::dispatch_call(const Session& session, CallPosition position, 
       body);
 }
 
+void CallExecutor::grant_lookup(Session& session, NameRead& found, auto& result) {
+  result.status = found.inode.status;
+  result.is_name_granted = cache_.grant_to_client(session, found.cached);
+  if (result.status == Status::ok) result.value = std::move(grant_value(session, found.inode));
+}
+
 void CallExecutor::forward_mutation(CallPosition call, ShardMutation&& request) {
   Mutation& mutation = request.mutation;
   if (is_void_request(mutation)) return call->scope.spawn(run_void_request(call, std::move(mutation)));
   const Router::Address address = get_address(mutation.target);
-  call->request_id = router_.send(
-      address, std::move(request),
-      [this, call](ShardId shard, const ShardReplyBody& body) {
-        if (Session* session = sessions_.find(call->connection)) session->add_result_shard(shard);
-        calls_.send_result(call, std::get<MutationResult>(body));
-      },
-      call->deadline);
+  Router::ReplyCallback on_reply = [this, call](ShardId shard, ShardReplyBody&& body) {
+    send_mutation_result(call, shard, std::get<MutationResult>(body));
+  };
+  // The execution of a create proves the search permission that a lookup needs.
+  if (mutation.requests_grants && (mutation.target.name.empty() || is_creation(mutation.operation))) {
+    request.sent_time = context_.scheduler.get_time();
+    on_reply = [this, call, target = mutation.target, position = reader_.get_return_position()](
+                   ShardId shard, ShardReplyBody&& body) mutable {
+      auto* reply = std::get_if<MutationWithRead>(&body);
+      if (reply == nullptr) return send_mutation_result(call, shard, std::get<MutationResult>(body));
+      send_mutation_grants(
+          *call, reader_.accept_mutation_read(shard, std::move(target), position, std::move(reply->read)));
+      send_mutation_result(call, shard, reply->result);
+    };
+  }
+  call->request_id = router_.send(address, std::move(request), std::move(on_reply), call->deadline);
+}
+
+void CallExecutor::send_mutation_result(CallPosition call, ShardId shard, const MutationResult& result) {
+  if (Session* session = sessions_.find(call->connection)) session->add_result_shard(shard);
+  calls_.send_result(call, result);
+}
+
+void CallExecutor::send_mutation_grants(const ActiveCall& call, NameRead found) {
+  Session* session = sessions_.find(call.connection);
+  if (session == nullptr || session->is_closed || sessions_.lacks_revocation() ||
+      reads_.count_reply_bytes(found.inode.value) != 0)
+    return;
+  MutationGrants grants{call.call_id};
+  grant_lookup(*session, found, grants.result);
+  // The result of the mutation follows, and decides when their frame leaves.
+  sessions_.append_without_flush(*session, std::move(grants));
 }
 
 Task<> CallExecutor::run_void_request(CallPosition call, Mutation mutation) {
@@ -179,12 +210,6 @@ Task<> CallExecutor::run_void_request(CallPosition call, Mutation mutation) {
 template <class Reply>
 void CallExecutor::send_read_reply(CallPosition call, Reply reply) {
   calls_.send_result(call, sessions_.lacks_revocation() ? Reply{Status::retry} : std::move(reply));
-}
-
-void CallExecutor::grant_lookup(Session& session, NameRead& found, auto& result) {
-  result.status = found.inode.status;
-  result.is_name_granted = cache_.grant_to_client(session, found.cached);
-  if (result.status == Status::ok) result.value = std::move(grant_value(session, found.inode));
 }
 
 Task<> CallExecutor::run_read(CallPosition call, ReadCall read) {

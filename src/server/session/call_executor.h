@@ -40,6 +40,8 @@ class CallExecutor {
   Task<> run_after_ancestor_check(CallPosition call, Principal principal, CallBody body);
   void dispatch_call(const Session& session, CallPosition position, CallBody& body);
   void forward_mutation(CallPosition call, ShardMutation&& request);
+  void send_mutation_result(CallPosition call, ShardId shard, const MutationResult& result);
+  void send_mutation_grants(const ActiveCall& call, NameRead found);
   Task<> run_void_request(CallPosition call, Mutation mutation);
   Task<> run_read(CallPosition call, ReadCall read);
   Task<> run_waiting_read(CallPosition call, ReadCall read);

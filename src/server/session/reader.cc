@@ -128,6 +128,14 @@ bool Reader::accept_lookup(FetchResult& fetched, const Selection& selection, Nam
   return true;
 }
 
+NameRead Reader::accept_mutation_read(ShardId shard, Target target, ReturnedKeys::Position position,
+                                      ShardReadResult&& result) {
+  FetchResult fetched = holder_.record_grants(shard, std::move(target), position, std::move(result));
+  NameRead read{.cached = std::move(fetched.cached_name)};
+  merge_fetch(read.inode, fetched);
+  return read;
+}
+
 bool Reader::has_cached_access(InodeId directory, const Credentials& credentials, std::uint32_t access_mask) {
   const CachedValueReference cached = cache_.find(GrantKey::for_group(directory, Groups::ownership));
   if (!cached) return false;

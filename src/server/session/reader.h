@@ -34,6 +34,11 @@ class Reader final : public OwnershipCache {
   /// Checks no permission. The lookup makes `reservation`, if there is one.
   Task<> read_name(const Target& target, const Selection& selection, NameRead& read,
                    const ReservedName* reservation = nullptr);
+  /// See GrantHolder::get_return_position.
+  [[nodiscard]] ReturnedKeys::Position get_return_position() const { return holder_.get_return_position(); }
+  /// Caches the read of `target` that accompanies the result of a mutation. It must have a value.
+  [[nodiscard]] NameRead accept_mutation_read(ShardId shard, Target target, ReturnedKeys::Position position,
+                                              ShardReadResult&& result);
   [[nodiscard]] std::unique_ptr<ReservedName> make_reservation(const Target& target);
   /// Reads the ownership of `directory` and checks `access_mask`. `credentials` must outlive the task.
   Task<InodeRead> read_directory(InodeId directory, const Credentials& credentials,

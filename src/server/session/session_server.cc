@@ -217,28 +217,14 @@ class SessionServer::Components {
       sessions_.send(session, CallResult{call.call_id, FileResult{}});
     } else {
       balancer_.record_call(session);
-      if (const auto* mutation = std::get_if<Mutation>(&call.body)) revoke_before_unlink(session, *mutation);
       calls_.start_call(session, std::move(call));
     }
     return true;
   }
 
-  /// Evicts the name and the inode of an unlink, if only the caller holds them. The authority's recall then
-  /// need not wait for a round trip to the client.
-  void revoke_before_unlink(const Session& session, const Mutation& mutation) {
-    if (!std::holds_alternative<UnlinkOperation>(mutation.operation)) return;
-    const auto evict_value = [&](const CachedValueReference& cached) {
-      if (cached && cached->client_grants.size() == 1 &&
-          cached->client_grants[0].connection == session.connection)
-        cache_.recall(cached->set->shard, {.key = cached->key});
-    };
-    const Target& target = mutation.target;
-    const std::uint64_t name_hash = hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name);
-    const CachedValueReference name = cache_.find(GrantKey::for_name(target.inode, name_hash));
-    if (!name || !name->binding) return;
-    for (const Groups group : simple_groups)
-      evict_value(cache_.find(GrantKey::for_group(name->binding->inode, group)));
-    evict_value(name);
+  bool handle_message(Session& session, const GrantReturn& grant_return) {
+    holder_.accept_return(session, grant_return);
+    return true;
   }
 
   bool handle_message(Session& session, const RenewLease& renewal) {

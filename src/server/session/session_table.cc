@@ -58,9 +58,13 @@ std::vector<ConnectionId> SessionTable::find_revoked_sessions() const {
 
 void SessionTable::send(Session& session, const ServerMessage& message, Duration min_frame_interval) {
   if (session.is_closed) return;
+  append_without_flush(session, message);
+  queue_flush(session, min_frame_interval);
+}
+
+void SessionTable::append_without_flush(Session& session, const ServerMessage& message) {
   append_revoke(session);
   append_message(session, message);
-  queue_flush(session, min_frame_interval);
 }
 
 std::uint64_t SessionTable::add_revoked_key(Session& session, const GrantKey& key) {

@@ -81,6 +81,8 @@ class SessionTable {
   /// Queues `message` behind the keys that were revoked so far. By itself, it causes no frame until
   /// `min_frame_interval` after the previous one.
   void send(Session& session, const ServerMessage& message, Duration min_frame_interval = {});
+  /// The same for a message that leaves with the next one. `session` must be open.
+  void append_without_flush(Session& session, const ServerMessage& message);
   /// Adds `key` to the next Revoke and returns its sequence. It leaves with any frame, but causes none.
   std::uint64_t add_revoked_key(Session& session, const GrantKey& key);
   /// Makes a flush send a frame to `session`: the next flush, unless the previous frame is too recent.

@@ -285,10 +285,16 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
       issuer_.record_unlink(request.mutation.target.inode);
     if (space_.has_store) files_.observe_mutation(requester.peer, request.mutation);
     const MutationService::Execution execution = co_await mutations_.handle(request, entry.cancellation);
-    if (execution.result)
+    if (!execution.result) {
+      reply = WrongShard{};
+    } else if (request.sent_time && execution.is_journaled && execution.result->status == Status::ok) {
+      co_await state_.wait_for_commit(execution.required_index);
+      auto read = reads_.read_changed_target(requester.peer, *request.sent_time, request.mutation.target);
+      reply = read ? ShardReplyBody{MutationWithRead{*execution.result, std::move(*read)}} : *execution.result;
+    } else {
       co_return mutation_replies_.send_after_commit(execution.required_index, requester,
                                                     auto(*execution.result));
-    reply = WrongShard{};
+    }
   } else if constexpr (OneOf<Request, DelegatedRename>) {
     reply = co_await mutations_.handle(std::move(request));
   } else if constexpr (OneOf<Request, RecallRequest>) {

@@ -15,6 +15,10 @@ bool has_same_groups(const std::optional<InodeValue>& left, const std::optional<
   return encode(left->attributes) == encode(right->attributes);
 }
 
+GrantPurpose get_grant_purpose(const ShardRead& read) {
+  return read.selection.is_prefetch ? GrantPurpose::prefetch : GrantPurpose::read;
+}
+
 /// Returns whether the prepared `writer` removes the only link of the non-directory `inode`.
 bool is_removing_last_link(Workspace& workspace, InodeId inode, const LockOwner& writer) {
   const std::optional<InodeRow> row = workspace.read_inode(inode);
@@ -148,8 +152,22 @@ bool ReadService::try_finish(Peer sender, const ShardRead& read, Evaluation& eva
     return result.value && !read.selection.with_xattrs && is_cooling(*result.value);
   if (!read.sent_time) return true;
   if (!space_.state.is_committed(issuer_.register_grants(sender, evaluation.name_key, result))) return false;
-  issuer_.add_grants(sender, *read.sent_time, read.selection.is_prefetch, evaluation.name_key, result);
+  issuer_.add_grants(sender, *read.sent_time, get_grant_purpose(read), evaluation.name_key, result);
   return true;
+}
+
+std::optional<ShardReadResult> ReadService::read_changed_target(Peer sender, TimePoint sent_time,
+                                                                const Target& target) {
+  Evaluation evaluation = evaluate_now({target.inode, target.name, {Groups::simple}});
+  ShardReadResult& result = evaluation.result;
+  if (!evaluation.has_all_rows || evaluation.prepared_writer != nullptr || !result.value ||
+      space_.locks.has_prepared_link_change(result.value->attributes.inode) ||
+      !space_.state.is_readable(evaluation.required_index) ||
+      !space_.state.is_committed(issuer_.register_grants(sender, evaluation.name_key, result)))
+    return std::nullopt;
+  issuer_.add_grants(sender, sent_time, GrantPurpose::mutation, evaluation.name_key, result);
+  if (!result.lease) return std::nullopt;
+  return std::move(result);
 }
 
 Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
@@ -191,7 +209,7 @@ Task<ShardReplyBody> ReadService::handle(Peer sender, ShardRead read) {
     if (read.sent_time) is_current = co_await is_latest(read, evaluation);
   }
   if (is_current && read.sent_time)
-    issuer_.add_grants(sender, *read.sent_time, read.selection.is_prefetch, evaluation.name_key,
+    issuer_.add_grants(sender, *read.sent_time, get_grant_purpose(read), evaluation.name_key,
                        evaluation.result);
   if (evaluation.result.value) evaluation.result.value->attributes.dirstat = statistics;
   co_return std::move(evaluation.result);

@@ -46,6 +46,11 @@ class ReadService {
   /// Returns whether the result of `evaluation` answers `read` once its required index is readable. It adds
   /// grants only if that is so already. Other reads need a task.
   [[nodiscard]] bool try_finish(Peer sender, const ShardRead& read, Evaluation& evaluation);
+  /// Reads and grants the target of a mutation that has committed. Returns nothing if that would need a wait,
+  /// or if the target is absent.
+  [[nodiscard]] std::optional<ShardReadResult> read_changed_target(Peer sender, TimePoint sent_time,
+                                                                   const Target& target);
+
   Task<ShardReplyBody> handle(Peer sender, ShardRead read);
   Task<ShardReplyBody> handle(ShardTotals read);
   Task<ShardReplyBody> handle(ShardLayout read);

@@ -53,6 +53,7 @@ class ClientLeases {
   void revoke(const ShardKey& key, std::span<const ClientGrant> grants, TimePoint server_lease_expiry);
   /// Acknowledges the receipt of a recall now, and its completion when the revokes of `key` have ended.
   void acknowledge_recall(const ShardKey& key, const RecallOrigin& origin);
+  [[nodiscard]] bool is_revoking(const ShardKey& key) const { return revocations_.contains(key); }
   [[nodiscard]] bool has_revocations(ShardId shard) const;
   void append_revoked_keys(ShardId shard, std::vector<GrantKey>& keys) const;
 

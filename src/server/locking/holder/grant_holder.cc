@@ -39,21 +39,16 @@ GrantHolder::GrantHolder(ServerContext context, Router& router, const HolderOpti
 Router::Pending<FetchResult> GrantHolder::fetch(const Target& target, Selection selection,
                                                 std::uint64_t reservation_id) {
   Router::Address address = get_home_shard(target.inode);
-  GrantKey name_key;
-  if (!target.name.empty()) {
-    name_key = GrantKey::for_name(target.inode,
-                                  hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name));
-    address = NameAddress{target.inode, name_key.name_hash};
-  }
+  if (!target.name.empty()) address = NameAddress{target.inode, make_name_key(target).name_hash};
   const Future<FetchResult> future{context_.scheduler};
   const std::uint64_t id = router_.send(
       address,
       ShardRead{target.inode, target.name, std::move(selection), context_.scheduler.get_time(),
                 reservation_id, false, /*is_forwardable=*/true},
-      [this, future, name_key, name = target.name](ShardId shard, ShardReplyBody&& body) mutable {
-        FetchResult fetched{std::get<ShardReadResult>(std::move(body))};
-        record_grants(shard, name_key, std::move(name), fetched);
-        future.set(std::move(fetched));
+      [this, future, target = target, position = get_return_position()](ShardId shard,
+                                                                        ShardReplyBody&& body) mutable {
+        future.set(
+            record_grants(shard, std::move(target), position, std::get<ShardReadResult>(std::move(body))));
       });
   return {router_, id, future};
 }
@@ -122,18 +117,46 @@ void GrantHolder::discard_if_lapsed(ShardId shard) {
   if (cache_.get_set(shard).expiry <= context_.scheduler.get_time()) cache_.discard_set(shard);
 }
 
-void GrantHolder::record_grants(ShardId shard, const GrantKey& name_key, std::string name,
-                                FetchResult& fetched) {
+GrantKey GrantHolder::make_name_key(const Target& target) const {
+  return GrantKey::for_name(target.inode,
+                            hash_name(context_.cluster_map.name_hash_seed, target.inode, target.name));
+}
+
+FetchResult GrantHolder::record_grants(ShardId shard, Target target, ReturnedKeys::Position position,
+                                       ShardReadResult&& reply) {
+  FetchResult fetched{std::move(reply)};
   const ShardReadResult& result = fetched.result;
-  if (!result.lease || !adopt_lease(shard, *result.lease)) return;
-  if (result.is_name_granted)
-    fetched.cached_name = record_name(shard, name_key, std::move(name), result.binding);
-  if (!result.value) return;
+  if (!result.lease || !adopt_lease(shard, *result.lease)) return fetched;
+  if (result.is_name_granted) {
+    if (const GrantKey key = make_name_key(target); returned_keys_.permits_grant(key, position))
+      fetched.cached_name = record_name(shard, key, std::move(target.name), result.binding);
+  }
+  if (!result.value) return fetched;
+  const Attributes& attributes = result.value->attributes;
   for (std::size_t index = 0; index < simple_groups.size(); ++index) {
     const Groups group = simple_groups.at(index);
-    if (!has_any(result.value->granted & result.value->attributes.get_groups(), group)) continue;
+    if (!has_any(result.value->granted & attributes.get_groups(), group) ||
+        !returned_keys_.permits_grant(GrantKey::for_group(attributes.inode, group), position))
+      continue;
     fetched.cached_groups.at(index) =
         record_group(shard, *result.value, group, has_any(result.retained_only, group));
+  }
+  return fetched;
+}
+
+void GrantHolder::accept_return(const LeasedClient& client, const GrantReturn& grant_return) {
+  absl::btree_map<ShardId, GrantReturn> shard_returns;
+  for (const GrantKey& key : grant_return.keys) {
+    const std::optional<ShardId> shard = cache_.accept_return(client, key);
+    if (!shard) continue;
+    returned_keys_.record_return(key);
+    shard_returns[*shard].keys.push_back(key);
+  }
+  // It leaves with the client's mutation, if that goes to the same server.
+  for (auto& [shard, shard_return] : shard_returns) {
+    context_.mesh.send(router_.get_leader(shard), Channel::issuer,
+                       IssuerMessage{shard, shards_[std::to_underlying(shard)].term, std::move(shard_return)},
+                       Urgency::deferred);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "common/protocol/grant_messages.h"
+#include "common/protocol/returned_keys.h"
 #include "server/locking/holder/recall_queue.h"
 #include "server/locking/holder/server_cache.h"
 #include "server/mesh/routing/router.h"
@@ -31,6 +32,14 @@ class GrantHolder {
   /// requests none either: the name may be about to be replaced, which would have to recall it.
   Router::Pending<FetchResult> fetch_after_lookup(InodeId inode, Selection selection);
 
+  /// Must be read when a request for grants is sent.
+  [[nodiscard]] ReturnedKeys::Position get_return_position() const { return returned_keys_.get_position(); }
+  /// Caches what `shard` has granted in its reply to a read of `target`. It must run as that reply arrives.
+  [[nodiscard]] FetchResult record_grants(ShardId shard, Target target, ReturnedKeys::Position position,
+                                          ShardReadResult&& reply);
+  /// Ends the grants of `client`, and returns the keys that no other client holds to their authorities.
+  void accept_return(const LeasedClient& client, const GrantReturn& grant_return);
+
   void receive(Peer sender, const HolderMessage& message);
 
   /// Discards all cached values, and accepts no more. Releases the lease of each shard whose grants no client
@@ -51,7 +60,7 @@ class GrantHolder {
   /// Returns whether grants that accompany `lease` may be recorded.
   bool adopt_lease(ShardId shard, const ServerLease& lease);
   void discard_if_lapsed(ShardId shard);
-  void record_grants(ShardId shard, const GrantKey& name_key, std::string name, FetchResult& fetched);
+  [[nodiscard]] GrantKey make_name_key(const Target& target) const;
   CachedValueReference record_name(ShardId shard, const GrantKey& key, std::string name,
                                    std::optional<Binding> binding);
   CachedValueReference record_group(ShardId shard, const InodeValue& value, Groups group,
@@ -67,6 +76,7 @@ class GrantHolder {
   TimePoint start_time_;
   std::vector<ShardLease> shards_;
   RecallQueue recalls_;
+  ReturnedKeys returned_keys_;
   std::size_t leased_shard_count_ = 0;  ///< At the last renewal.
   bool is_releasing_leases_ = false;
   Timer renewal_timer_;

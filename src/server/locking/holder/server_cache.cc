@@ -16,6 +16,10 @@ constexpr int max_unused_lease_count = 2;
 /// because a move writes to three other cached values.
 constexpr std::size_t recent_use_divisor = 4;
 
+bool is_directory_ownership(const CachedValue& cached) {
+  return cached.key.group == Groups::ownership && cached.value.attributes.type == FileType::directory;
+}
+
 }  // namespace
 
 ServerCache::ServerCache(ServerContext context, ClientLeases& leases, const HolderOptions& options)
@@ -77,6 +81,25 @@ bool ServerCache::grant_to_client(LeasedClient& client, const CachedValueReferen
   if (!leases_.prepare_grant(client, cached->set->expiry)) return false;
   add_client_grant(*cached, {client.connection, client.lease.epoch});
   return true;
+}
+
+std::optional<ShardId> ServerCache::accept_return(const LeasedClient& client, const GrantKey& key) {
+  const CachedValueReference cached = index_.find(key);
+  if (!cached) return std::nullopt;
+  std::vector<ClientGrant>& grants = cached->client_grants;
+  const auto grant = std::ranges::lower_bound(grants, client.connection, {}, &ClientGrant::connection);
+  if (grant == grants.end() || grant->connection != client.connection) return std::nullopt;
+  grants.erase(grant);
+  --client_grant_count_;
+  if (!grants.empty()) return std::nullopt;
+  cached->set_hook.unlink();
+  cached->set->ungranted.push_back(*cached);
+  const ShardId shard = cached->set->shard;
+  // The creates in a directory need its ownership until the end of the recall.
+  if (!is_valid(*cached) || is_directory_ownership(*cached) || leases_.is_revoking({shard, key}))
+    return std::nullopt;
+  erase(*cached);
+  return shard;
 }
 
 TimePoint ServerCache::get_client_lease_limit() const {
@@ -204,7 +227,7 @@ void ServerCache::add_client_grant(CachedValue& cached, ClientGrant grant) {
 void ServerCache::revoke_client_grants(CachedValue& cached) {
   const std::vector<ClientGrant> grants = std::exchange(cached.client_grants, {});
   client_grant_count_ -= grants.size();
-  if (cached.key.group == Groups::ownership && cached.value.attributes.type == FileType::directory)
+  if (is_directory_ownership(cached))
     context_.counters.get("session.revoked_directory_ownership_grants") += std::ranges::count_if(
         grants, [&](const ClientGrant& grant) { return leases_.find_holder(grant) != nullptr; });
   leases_.revoke({cached.set->shard, cached.key}, grants, cached.set->expiry);

@@ -46,6 +46,9 @@ class ServerCache {
 
   /// Grants `cached` to the client if possible. The value must be the next message to that client.
   [[nodiscard]] bool grant_to_client(LeasedClient& client, const CachedValueReference& cached);
+  /// Ends the grant of `client` on `key`. If no other client can use the key, erases its cached value and
+  /// returns the shard that has granted that.
+  [[nodiscard]] std::optional<ShardId> accept_return(const LeasedClient& client, const GrantKey& key);
   /// Returns the earliest end of a server lease that has client grants.
   [[nodiscard]] TimePoint get_client_lease_limit() const;
 

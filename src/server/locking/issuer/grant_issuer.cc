@@ -14,7 +14,7 @@ LogIndex GrantIssuer::register_grants(Peer sender, const std::optional<LockKey>&
   return std::max(index, absent_names_.register_name(*name));
 }
 
-void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, bool is_prefetch,
+void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, GrantPurpose purpose,
                              const std::optional<LockKey>& name_key, ShardReadResult& result) {
   if ((!name_key && !result.value) || !holders_.may_grant_to(sender)) return;
   const bool is_absent_name = name_key && !result.binding;
@@ -22,7 +22,9 @@ void GrantIssuer::add_grants(Peer sender, TimePoint sent_time, bool is_prefetch,
   const bool is_on_path =
       result.binding ? is_directory(*result.binding) : result.value && is_directory(result.value->attributes);
   const std::optional<GrantKey> name = name_key ? name_key->get_grant_key() : std::nullopt;
-  if (!is_on_path && !is_prefetch) {
+  const bool is_prefetch = purpose == GrantPurpose::prefetch;
+  if (purpose == GrantPurpose::mutation && grants_.get_locks().is_nearly_full()) return;
+  if (!is_on_path && purpose == GrantPurpose::read) {
     const Groups groups = result.value ? result.value->attributes.get_groups() : Groups::none;
     const GrantKey key = name ? *name : GrantKey::for_group(result.value->attributes.inode, groups);
     if (!admission_.admit(key, is_absent_name)) return;

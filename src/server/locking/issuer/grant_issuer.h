@@ -11,6 +11,13 @@
 
 namespace fieldlock {
 
+/// Why a read requests grants.
+enum class GrantPurpose : std::uint8_t {
+  read,      ///< It is subject to the admission policy.
+  prefetch,  ///< Its keys have their own part of the table.
+  mutation,  ///< The sender has just changed the inode. It is admitted unless the table is nearly full.
+};
+
 /// Decides which keys of a read's result are granted. `name_key` is set if the read looked a name up.
 class GrantIssuer {
  public:
@@ -25,9 +32,8 @@ class GrantIssuer {
   /// Returns the index whose commit permits grants of `result` to `sender`.
   [[nodiscard]] LogIndex register_grants(Peer sender, const std::optional<LockKey>& name_key,
                                          const ShardReadResult& result);
-  /// Adds a lease and grants to `result`, which must be committed and current. A prefetch bypasses the
-  /// admission policy.
-  void add_grants(Peer sender, TimePoint sent_time, bool is_prefetch, const std::optional<LockKey>& name_key,
+  /// Adds a lease and grants to `result`, which must be committed and current.
+  void add_grants(Peer sender, TimePoint sent_time, GrantPurpose purpose, const std::optional<LockKey>& name_key,
                   ShardReadResult& result);
   /// See GrantAdmission::record_unlink.
   void record_unlink(InodeId directory) { admission_.record_unlink(directory); }

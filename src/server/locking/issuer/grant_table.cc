@@ -126,6 +126,19 @@ void GrantTable::on_reasserted(HolderId holder, const GrantKey& key) {
     holdings.push_back({.holder = holder, .scope = GrantScope::clients, .is_only_reasserted = true});
 }
 
+void GrantTable::on_returned(HolderId holder, const GrantKey& key) {
+  SimpleLock* lock = locks_.find(key);
+  if (lock == nullptr) return;
+  auto* holding = std::ranges::find(lock->holdings, holder, &Holding::holder);
+  // A recall that is in progress ends by its acknowledgement.
+  if (holding == lock->holdings.end() || holding->is_recalled) return;
+  ++returned_key_count_;
+  lock->holdings.erase(holding);
+  // A key cools to save recalls, and the next write needs none.
+  if (lock->state == SimpleLockState::shared && lock->holdings.empty())
+    lock->last_write_time = TimePoint::min();
+}
+
 Task<> GrantTable::wait_for_recall(GrantKey key) {
   while (true) {
     SimpleLock* lock = locks_.find(key);

@@ -70,6 +70,7 @@ class GrantTable : private HolderLeases::Listener {
 
  private:
   void on_reasserted(HolderId holder, const GrantKey& key) override;
+  void on_returned(HolderId holder, const GrantKey& key) override;
   void on_recall_ended(HolderId holder, const Recall& recall) override;
 
   Task<> recall_keys(std::function<bool(const GrantKey&)> is_selected);
@@ -81,6 +82,7 @@ class GrantTable : private HolderLeases::Listener {
   Duration writer_timeout_;
   HolderLeases leases_;
   SimpleLockTable locks_;
+  std::uint64_t& returned_key_count_ = context_.counters.get("recall.returned_keys");
   std::multiset<InodeId> blocked_directories_;
   std::set<InodeId> inherited_absent_name_directories_;
   std::set<GrantKey> inherited_absent_names_;

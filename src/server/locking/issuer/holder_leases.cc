@@ -139,6 +139,12 @@ void HolderLeases::handle(Peer sender, const ServerLeaseRenewal& renewal) {
     send(sender, *lease, context_.cluster_map.get_renewal_deferral());
 }
 
+void HolderLeases::handle(Peer sender, const GrantReturn& grant_return) {
+  const auto id = holder_ids_.find(sender);
+  if (id == holder_ids_.end()) return;
+  for (const GrantKey& key : grant_return.keys) listener_.on_returned(id->second, key);
+}
+
 void HolderLeases::handle(Peer sender, const ServerLeaseRelease& /*release*/) {
   const auto id = holder_ids_.find(sender);
   if (id == holder_ids_.end()) return;

@@ -27,6 +27,7 @@ class HolderLeases {
    public:
     virtual ~Listener() = default;
     virtual void on_reasserted(HolderId holder, const GrantKey& key) = 0;
+    virtual void on_returned(HolderId holder, const GrantKey& key) = 0;
     /// The holder completed the recall, or its lease expired.
     virtual void on_recall_ended(HolderId holder, const Recall& recall) = 0;
   };
@@ -76,6 +77,7 @@ class HolderLeases {
   void handle(Peer sender, const ServerLeaseRenewal& renewal);
   void handle(Peer sender, const ServerLeaseRelease& release);
   void handle(Peer sender, const RecallAcknowledgement& acknowledgement);
+  void handle(Peer sender, const GrantReturn& grant_return);
   void send(Peer peer, decltype(HolderMessage::body) body, Duration max_delay = {});
   /// Ends the recovery if it can, and otherwise announces again to the servers that have not answered.
   void continue_recovery();

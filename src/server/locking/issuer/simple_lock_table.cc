@@ -7,9 +7,11 @@ namespace fieldlock {
 namespace {
 
 constexpr Duration sweep_period = 100ms;
-/// While prefetched keys exceed their limit. A scan adds them faster than the normal sweep erases.
+/// While prefetched keys exceed their limit, or many keys are unused. Scans and creates add keys faster than
+/// the normal sweep erases them.
 constexpr Duration fast_sweep_period = 2ms;
 constexpr std::size_t sweep_key_count = 1024;
+constexpr std::size_t min_fast_sweep_erased_count = sweep_key_count / 8;
 /// A key with more holders is popular, and evicted only when the table is far over its limit.
 constexpr std::size_t max_unpopular_holder_count = 2;
 
@@ -20,8 +22,10 @@ void SimpleLock::apply_event(SimpleLockEvent event) {
   if (std::exchange(state, next_state) != next_state) state_waiters.notify_all();
 }
 
-void SimpleLockTable::schedule_sweep() {
-  const Duration period = prefetched_count_ > get_max_prefetched_count() ? fast_sweep_period : sweep_period;
+void SimpleLockTable::schedule_sweep(std::size_t erased_count) {
+  const bool is_behind =
+      prefetched_count_ > get_max_prefetched_count() || erased_count >= min_fast_sweep_erased_count;
+  const Duration period = is_behind ? fast_sweep_period : sweep_period;
   sweep_timer_ = {context_.scheduler, period, [this] { sweep(); }};
 }
 
@@ -56,6 +60,7 @@ void SimpleLockTable::refresh(SimpleLock& lock) const {
 
 void SimpleLockTable::sweep() {
   const TimePoint time = context_.scheduler.get_time();
+  const std::size_t initial_count = locks_.size();
   for (std::size_t count = std::min(sweep_key_count, sweep_queue_.size()); count > 0; --count) {
     const auto position = locks_.find(sweep_queue_.front());
     sweep_queue_.pop_front();
@@ -85,7 +90,7 @@ void SimpleLockTable::sweep() {
     }
     sweep_queue_.push_back(position->first);
   }
-  if (!locks_.empty()) schedule_sweep();
+  if (!locks_.empty()) schedule_sweep(initial_count - locks_.size());
 }
 
 }  // namespace fieldlock

@@ -94,7 +94,8 @@ class SimpleLockTable {
     return locks_.size() - evicted_count_ - prefetched_count_;
   }
   [[nodiscard]] std::size_t get_max_prefetched_count() const { return max_key_count_ / 4; }
-  void schedule_sweep();
+  /// `erased_count` is that of the previous sweep.
+  void schedule_sweep(std::size_t erased_count = 0);
   /// Visits the next keys, erases the unused ones, and evicts while the table is over its limit.
   void sweep();
 
