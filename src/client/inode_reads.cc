@@ -68,7 +68,8 @@ std::optional<InodeRead> plan_inode_read(const AnyRequest& request) {
                 stat.location,
                 {.follow = stat.follow,
                  .selection = {.groups = stat.groups & Groups::all, .is_prefetch = stat.is_prefetch},
-                 .optional_groups = stat.optional_groups}};
+                 .optional_groups = stat.optional_groups,
+                 .reserves_names = stat.reserves_names}};
           },
           [](const Access& access) { return plan_access(access); },
           [](const GetXattr& get) -> Plan {

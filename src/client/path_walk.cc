@@ -46,7 +46,7 @@ Groups get_search_groups(const Credentials& credentials) {
 }  // namespace
 
 PathWalk::PathWalk(const Location& location, const Credentials& credentials, const WalkOptions& options)
-    : location_(location), credentials_(credentials), options_(options) {
+    : location_(location), credentials_(credentials), options_(options), uses_cache_(!options.reserves_names) {
   start();
 }
 
@@ -253,6 +253,7 @@ ReadCall PathWalk::make_read(bool reserves_name) const {
   if (state_ == State::reading_handle_ancestor)
     return {credentials_, Target{handle_ancestor_}, read_selection_};
   if (state_ != State::reading_name) return {credentials_, Target{inode_}, read_selection_};
+  reserves_name = reserves_name || options_.reserves_names;
   ReadCall read{credentials_, Target{inode_, std::string{name_}}, read_selection_, needs_directory_ownership_,
                 reserves_name};
   if (!is_last_ && !reserves_name) read.further_steps = list_further_steps();

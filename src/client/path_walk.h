@@ -28,6 +28,7 @@ struct WalkOptions {
   bool follow = true;  ///< Whether a symlink in the last component is followed.
   Selection selection;
   Groups optional_groups = Groups::none;  ///< Of `selection`. They alone cause no read.
+  bool reserves_names = false;            ///< See Stat.
 };
 
 [[nodiscard]] inline bool is_same_user(const Credentials& left, const Credentials& right) {
@@ -118,7 +119,7 @@ class PathWalk {
   const Location& location_;
   const Credentials& credentials_;
   WalkOptions options_;
-  bool uses_cache_ = true;
+  bool uses_cache_;
   const GrantCache* cache_ = nullptr;  ///< Null without a valid lease.
   /// Null once a step has depended on more than the bindings and ownership of cached directories.
   ResolvedPrefix* prefix_ = nullptr;
