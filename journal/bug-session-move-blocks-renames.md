@@ -10,6 +10,7 @@ The balancer had moved the mount's session during the rename. A resent mutation 
 
 | Option | Result |
 |---|---|
-| Journal the `busy` of a resent rename, as its other errors are | It would also cover failovers. Not built: it changes the search for earlier results, which needs the simulator's campaigns |
 | Decline the `Redirect` during such a rename | Insufficient, because the rename can start during the handshake |
-| Abandon the move at the target's answer | Chosen, only for renames between directories, so that mounts that publish within one directory still move. A degraded server's sessions always move |
+| Abandon the move at the target's answer | Built, and deleted again: failovers and degraded servers still resent the rename |
+| Journal the `busy` of a resent rename | It needs a second search for earlier results |
+| **Void the resent copy after 100 ms** | Chosen. That path existed, and journals that no copy applies. The library then sends a new mutation, which reports `busy` after another 100 ms |

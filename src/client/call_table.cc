@@ -229,19 +229,6 @@ bool CallTable::is_movable() const {
          cache_.get_weight() <= max_disposable_cache_weight + call_count;
 }
 
-// A resent rename ignores RecallPolicy::fail_if_slow. Between two directories, it would then keep the
-// kernel's lock of all such renames on its mount for a whole lease.
-bool CallTable::has_unmovable_call() const {
-  return std::ranges::any_of(exchanges_, [](const auto& item) {
-    const Exchange& exchange = *item.second.exchange;
-    const auto* mutation = std::get_if<Mutation>(&exchange.call.body);
-    const auto* rename = mutation != nullptr ? std::get_if<RenameOperation>(&mutation->operation) : nullptr;
-    return rename != nullptr && exchange.frame_number && !mutation->is_resent &&
-           rename->recall_policy == RecallPolicy::fail_if_slow &&
-           rename->destination.inode != mutation->target.inode;
-  });
-}
-
 void CallTable::handle_open() {
   for (const auto& [call_id, entry] : exchanges_) send_if_ready(*entry.exchange);
   send_paced_calls();

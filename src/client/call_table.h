@@ -111,7 +111,6 @@ class CallTable final : private ChannelObserver {
 
   [[nodiscard]] bool has_calls() const override { return !exchanges_.empty(); }
   [[nodiscard]] bool is_movable() const override;
-  [[nodiscard]] bool has_unmovable_call() const override;
   void handle_open() override;
   void handle_loss() override;
   void handle_overload(CallFlow flow) override { pacer_.record_overload(flow, context_.get_time()); }

@@ -147,9 +147,6 @@ void Channel::receive(ServerId server, std::string_view frame) {
       dispatch(message);
       // After a failover, a new attempt on the same server must not see the rest of this frame.
       if (was_selected && server_ != server) return;
-    } else if (is_moving() && !is_leaving_degraded_server_ && observer_.has_unmovable_call()) {
-      // The call may have started during the handshake, so the Redirect is too early for this test.
-      return selector_.stop();
     } else if (const std::optional<Welcome> welcome = selector_.receive(server, message)) {
       if (server_) leave_server_after_move();
       open(server, *welcome, std::get<LeaseUpdate>(message).sent_time);
@@ -213,7 +210,6 @@ void Channel::dispatch(ServerMessage& message) {
           },
           [&](OverloadNotice& notice) { observer_.handle_overload(notice.flow); },
           [&](Redirect& redirect) {
-            is_leaving_degraded_server_ = redirect.degradation != Degradation::none;
             if (redirect.server != server_ &&
                 (redirect.degradation != Degradation::none || observer_.is_movable()))
               selector_.start_move(redirect);

@@ -23,8 +23,6 @@ class ChannelObserver {
   [[nodiscard]] virtual bool has_calls() const = 0;
   /// Returns whether the session should follow a Redirect.
   [[nodiscard]] virtual bool is_movable() const = 0;
-  /// Returns whether a call in flight would be far slower as a second copy.
-  [[nodiscard]] virtual bool has_unmovable_call() const = 0;
   virtual void handle_open() = 0;
   /// No call that was sent will be answered.
   virtual void handle_loss() = 0;
@@ -136,7 +134,6 @@ class Channel {
   TimePoint last_renewal_time_;
   std::optional<TimePoint> unanswered_renewal_time_;
   std::optional<TimePoint> isolation_time_;  ///< Since when the server has reported no majority.
-  bool is_leaving_degraded_server_ = false;  ///< As of the latest Redirect.
   bool is_suspended_ = false;                ///< The session is idle, and has given up its lease.
   bool is_persistent_ = false;
   std::function<void(const LeaseRecall&)> recall_handler_;

@@ -28,11 +28,17 @@ struct ShardMutation {
   std::uint32_t timeout_ms = 0;
   /// Of the caller. The session server may not know yet that it is revoked.
   CertificateSerial certificate{};
-  /// The mutation is resent, and no longer permitted. It gets the result of an earlier copy, or
+  /// The mutation is resent, and must no longer apply. It gets the result of an earlier copy, or
   /// Status::retry.
   bool is_voided = false;
   /// As in ShardRead. With it, the reply to a success may be a MutationWithRead.
   std::optional<TimePoint> sent_time{};
+
+  /// Sets `is_voided`, and replaces the operation by one that recalls and delegates nothing.
+  void void_copy() {
+    is_voided = true;
+    mutation.operation = ChmodOperation{};
+  }
 };
 
 struct MutationWithRead {

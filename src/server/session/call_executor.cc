@@ -126,9 +126,10 @@ Task<> CallExecutor::run_after_ancestor_check(CallPosition call, Principal princ
   Mutation* resent = find_resent_mutation(body);
   if (resent == nullptr)
     co_return calls_.send_result(call, make_failure(body, Status::access_denied), unreachable_inode);
-  // Only the shard knows whether an earlier copy has applied. This copy must not recall or delegate anything.
-  resent->operation = ChmodOperation{};
-  forward_mutation(call, {std::move(*resent), 0, session.principal.serial, /*is_voided=*/true});
+  // Only the shard knows whether an earlier copy has applied.
+  ShardMutation request{std::move(*resent), 0, session.principal.serial};
+  request.void_copy();
+  forward_mutation(call, std::move(request));
 }
 
 void CallExecutor::dispatch_call(const Session& session, CallPosition position, CallBody& body) {

@@ -108,8 +108,7 @@ Task<MutationService::Execution> MutationService::execute(const ShardMutation& r
   }
   bool is_slow = false;
   Timer slow_timer;
-  // Another copy of a resent mutation may apply, so this one cannot report that nothing happened.
-  if (recall_policy == RecallPolicy::fail_if_slow && !mutation.is_resent) {
+  if (recall_policy == RecallPolicy::fail_if_slow) {
     Scheduler& scheduler = environment_.context.scheduler;
     slow_timer = {scheduler, scheduler.get_time() + slow_recall_timeout, [&] {
                     is_slow = true;
@@ -142,7 +141,10 @@ Task<MutationService::Execution> MutationService::execute(const ShardMutation& r
         !co_await cancellation.run_interruptibly(wait_for_turn(mutation.client)))
       break;
   }
-  if (!required_index && is_slow) co_return {MutationResult{.status = Status::busy}};
+  if (!required_index && is_slow) {
+    if (mutation.is_resent) co_return co_await void_resent_copy(request);
+    co_return {MutationResult{.status = Status::busy}};
+  }
   if (!required_index) {
     environment_.context.counters.record("mutation.dropped");
     co_return {MutationResult{.outcome = MutationOutcome::refused}};
@@ -165,6 +167,13 @@ Task<MutationService::Execution> MutationService::execute(const ShardMutation& r
                                                 environment_.context.mesh.get_request_epoch()))
     environment_.space.on_inconsistency({mutation.target.inode, "a mutation was executed twice"});
   co_return {result, is_committed ? 0 : state.get_latest_index(), true};
+}
+
+Task<MutationService::Execution> MutationService::void_resent_copy(ShardMutation request) {
+  environment_.context.counters.record("rename.slow_resend_voided");
+  request.void_copy();
+  Cancellation cancellation;
+  co_return co_await execute(request, cancellation);
 }
 
 Task<MutationService::Execution> MutationService::execute_publication(const ShardMutation& request,

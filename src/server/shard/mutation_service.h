@@ -48,6 +48,9 @@ class MutationService {
   /// A coroutine of its own, so that the next mutation reuses its large frame while that is in the CPU cache.
   Task<Execution> execute(const ShardMutation& request, Cancellation& cancellation,
                           const StagedPublication* staged_publication = nullptr);
+  /// For a slow rename that cannot report Status::busy, because another copy may apply. This bars all copies,
+  /// and its client then sends a new mutation.
+  Task<Execution> void_resent_copy(ShardMutation request);
   Task<Execution> execute_publication(const ShardMutation& request, const Publication& publication,
                                       Cancellation& cancellation);
   [[nodiscard]] bool has_capacity(const Mutation& mutation) const;

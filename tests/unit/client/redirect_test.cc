@@ -54,25 +54,6 @@ TEST_F(RedirectTest, ResendsMutationInFlight) {
   EXPECT_TRUE(mutations[1].is_resent);
 }
 
-TEST_F(RedirectTest, OnlyADegradedServerMovesARenameThatMustFailIfSlow) {
-  const InodeId directory = run_stat("/a").attributes.inode;
-  server.is_withholding_results = true;
-  const Outcome outcome = start_call(Rename{.location = {root_inode, "old"},
-                                            .new_location = {directory, "new"},
-                                            .recall_policy = RecallPolicy::fail_if_slow});
-  deliver_frames();
-  redirect_to(target);
-  EXPECT_EQ(open_servers, std::set{origin});
-  ASSERT_EQ(server.get_mutations().size(), 1U);
-
-  server.is_withholding_results = false;
-  send_to_client(Redirect{target, Degradation::stopping});
-  deliver_frames();
-  std::ignore = wait_for_result(outcome);
-  EXPECT_EQ(open_servers, std::set{target});
-  EXPECT_TRUE(server.get_mutations().back().is_resent);
-}
-
 TEST_F(RedirectTest, KeepsServerAndGrantsIfTargetFails) {
   for (const auto behavior : {ServerBehavior::refusing, ServerBehavior::silent, ServerBehavior::isolated}) {
     behaviors[target] = behavior;
