@@ -62,6 +62,7 @@ class ScriptedServer {
                        acknowledged_sequence = acknowledgement.revoke_sequence;
                      },
                      [&](const ResultRelease& release) { releases.push_back(release); },
+                     [&](const GrantReturn& grant_return) { std::ranges::copy(grant_return.keys, std::back_inserter(returned_keys)); },
                      [&](const Goodbye&) { ++goodbye_count; },
                      [](const ReleaseName&) {},
                      [](const Receipt&) {},
@@ -107,6 +108,7 @@ class ScriptedServer {
   std::vector<Call> calls;
   std::size_t renewal_count = 0;
   std::vector<ResultRelease> releases;
+  std::vector<GrantKey> returned_keys;
   std::size_t goodbye_count = 0;
   std::uint64_t acknowledged_sequence = 0;
 

@@ -33,6 +33,39 @@ TEST_F(LeaseTest, ShortensTheClientLeaseToTheServerLeaseBeforeAGrant) {
   EXPECT_EQ(clients[client].get_lease_end(), get_time() + subtract_drift(lease_duration));
 }
 
+TEST_F(LeaseTest, ReturnsAKeyToItsAuthorityAfterTheLastClient) {
+  connect(other_client);
+  read_ownership(other_client, file);
+  for (int count = 0; count < 2; ++count) send(client, GrantReturn{{get_key(file)}});
+  advance_time(MeshEndpoint::max_deferral);
+  EXPECT_THAT(returned_keys, ElementsAre());
+  send(other_client, GrantReturn{{get_key(file)}});
+  advance_time(MeshEndpoint::max_deferral);
+  EXPECT_THAT(returned_keys, ElementsAre(get_key(file)));
+  EXPECT_TRUE(completion_times.contains(recall(file)));
+  EXPECT_TRUE(clients[client].get_all<Revoke>().empty());
+}
+
+TEST_F(LeaseTest, KeepsAReturnedKeyWhileAnotherClientHasItsRevoke) {
+  recall(file);
+  connect(other_client);
+  ASSERT_EQ(read_ownership(other_client, file), Groups::ownership);
+  send(other_client, GrantReturn{{get_key(file)}});
+  advance_time(MeshEndpoint::max_deferral);
+  EXPECT_THAT(returned_keys, ElementsAre());
+}
+
+TEST_F(LeaseTest, IgnoresAGrantInTheReplyToAReadThatPrecedesTheReturn) {
+  start_call(client, ReadCall{{}, {directory}, {Groups::ownership}});
+  answer_read(directory);
+  connect(other_client);
+  start_call(other_client, ReadCall{{}, {directory, "file"}, {Groups::simple}});
+  send(client, GrantReturn{{get_key(file)}});
+  answer_read(file);
+  EXPECT_EQ(get_last_value(other_client).granted, Groups::simple - Groups::ownership);
+  EXPECT_EQ(read_ownership(other_client, file), Groups::ownership);
+}
+
 TEST_F(LeaseTest, GrantsNothingWithoutARecentRenewal) {
   server->handle_client_connect(other_client, {Role::admin});
   send(other_client, Hello{protocol_version, ClientId{2}});

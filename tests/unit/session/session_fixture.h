@@ -177,6 +177,7 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
   std::set<std::uint64_t> received_recall_ids;
   std::map<std::uint64_t, TimePoint> completion_times;  ///< By recall id.
   std::vector<Reassertion> reassertions;
+  std::vector<GrantKey> returned_keys;
   std::size_t flush_count = 0;
   std::map<ConnectionId, std::size_t> last_frame_flush_counts;
   std::unique_ptr<SessionServer> server;
@@ -191,6 +192,10 @@ class SessionFixture : public testing::Test, public ScriptedCluster, Transport, 
     if (const auto* acknowledgement = std::get_if<RecallAcknowledgement>(&message.body)) {
       received_recall_ids.insert(acknowledgement->recall_id);
       if (acknowledgement->is_complete) completion_times.emplace(acknowledgement->recall_id, get_time());
+      return;
+    }
+    if (const auto* grant_return = std::get_if<GrantReturn>(&message.body)) {
+      std::ranges::copy(grant_return->keys, std::back_inserter(returned_keys));
       return;
     }
     if (const auto* reassertion = std::get_if<Reassertion>(&message.body))
