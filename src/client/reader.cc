@@ -84,7 +84,10 @@ Task<Status> Reader::read_remaining_steps(PathWalk& walk, CallContext& call) {
     const auto& read = std::get<ReadCall>(exchange.call.body);
     exchange.is_shareable = walk.is_reading_ancestor() && !call.is_reserving_names();
     co_await calls_.perform(exchange, call);
-    if (read.reserves_name && call.is_reserving_names()) call.reserving_call_ids.push_back(exchange.call.call_id);
+    // A reservation that the request has asked for outlives the call, if the name exists.
+    const bool is_found = exchange.result != nullptr && std::get<ReadResult>(*exchange.result).value;
+    if (read.reserves_name && (call.is_reserving_names() || !is_found))
+      call.reserving_call_ids.push_back(exchange.call.call_id);
     if (exchange.result == nullptr) co_return Status::retry;
     accept_answer(walk, exchange, call);
     if (const std::optional<Status> status = advance_walk(walk, call)) co_return *status;

@@ -113,13 +113,22 @@ bool is_own_thread(pid_t thread_id) { return is_thread_of(::getpid(), thread_id)
 
 bool isolate_descriptors() { return ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0; }
 
-pid_t read_process_id(pid_t thread_id) {
-  constexpr std::string_view key = "Tgid:";
+namespace {
+
+std::optional<pid_t> read_status_id(pid_t thread_id, std::string_view key) {
   std::ifstream status{fmt::format("{}/{}/status", get_proc_directory(), thread_id)};
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with(key)) return std::stoi(line.substr(key.size()));
   }
-  return thread_id;
+  return std::nullopt;
+}
+
+}  // namespace
+
+pid_t read_process_id(pid_t thread_id) { return read_status_id(thread_id, "Tgid:").value_or(thread_id); }
+
+pid_t read_parent_id(pid_t thread_id) {
+  return read_status_id(thread_id, "PPid:").value_or(0);
 }
 
 bool has_fatal_signal(pid_t thread_id) {

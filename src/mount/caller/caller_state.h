@@ -25,6 +25,8 @@ namespace fieldlock::mount {
 
 /// Returns `thread_id` itself if /proc does not show that thread.
 [[nodiscard]] pid_t read_process_id(pid_t thread_id);
+/// Returns 0 instead.
+[[nodiscard]] pid_t read_parent_id(pid_t thread_id);
 
 /// Returns whether a pending signal will terminate the thread when its system call returns.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);

@@ -47,6 +47,8 @@ void record_acquisition(const Request& request, const FileLock& lock, std::uint6
   owners.add_owner(lock, handle);
   try {
     update_fence(request, lock);
+    if (const auto descriptor = find_locked_descriptor(request.deadline.caller_thread_id))
+      owners.set_shared_descriptor(lock, *descriptor);
     contents.refresh_contents(request, lock, handle);
   } catch (const std::system_error&) {
     revoke_locks(request, lock);

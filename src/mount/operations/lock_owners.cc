@@ -42,6 +42,7 @@ void LockOwners::remove_handle(const FileLock& lock, std::uint64_t handle,
 
 void LockOwners::erase_owner(std::map<Key, Owner>::iterator owner) {
   replace_fence(owner->second, std::nullopt);
+  shared_owners_.erase(owner->first);
   owners_.erase(owner);
   is_empty_ = owners_.empty();
 }
@@ -62,6 +63,16 @@ void LockOwners::set_fence(const FileLock& lock, std::optional<LockFence> fence)
   visit_owner(lock, [&](Owner& owner) { replace_fence(owner, fence); });
 }
 
+void LockOwners::set_shared_descriptor(const FileLock& lock, SharedDescriptor descriptor) {
+  // Each costs every mutation on the mount a system call.
+  constexpr std::size_t max_shared_owner_count = 256;
+  visit_owner(lock, [&](Owner& owner) {
+    if (shared_owners_.size() == max_shared_owner_count) return;
+    owner.shared_descriptor = descriptor;
+    shared_owners_.insert(get_key(lock));
+  });
+}
+
 auto LockOwners::list_fenced_owners(pid_t thread_id) -> std::vector<Owner> {
   // A test of one process costs a system call, and reading a thread's process from /proc about as much as
   // this many.
@@ -79,8 +90,15 @@ auto LockOwners::list_fenced_owners(pid_t thread_id) -> std::vector<Owner> {
     guard.lock();
     process = fenced_owners_.find(process_id);
   }
-  if (process == fenced_owners_.end()) return owners;
-  for (const auto& [fence, keys] : process->second) owners.push_back(owners_.at(*keys.begin()));
+  if (process != fenced_owners_.end()) {
+    for (const auto& [fence, keys] : process->second) owners.push_back(owners_.at(*keys.begin()));
+  }
+  for (const Key& key : shared_owners_) {
+    const Owner& owner = owners_.at(key);
+    if (owner.fence && std::ranges::count(owners, owner.fence, &Owner::fence) == 0 &&
+        has_shared_descriptor(thread_id, *owner.shared_descriptor, owner.unlock.inode))
+      owners.push_back(owner);
+  }
   return owners;
 }
 

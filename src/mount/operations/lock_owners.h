@@ -16,6 +16,7 @@
 
 #include "common/base/clock.h"
 #include "fieldlock/file_lock_types.h"
+#include "mount/caller/shared_descriptor.h"
 
 namespace fieldlock::mount {
 
@@ -38,6 +39,7 @@ class LockOwners {
     bool has_acquired = false;
     bool has_lost_locks = false;     ///< This mount has released them without the owner's request.
     std::optional<LockFence> fence;  ///< While it holds or has lost a lock.
+    std::optional<SharedDescriptor> shared_descriptor;
   };
 
   // In these, the inode, kind and owner of `lock` select the owner.
@@ -60,10 +62,12 @@ class LockOwners {
   /// Runs `action` under the lock of this table, if the owner exists.
   void visit_owner(const FileLock& lock, absl::FunctionRef<void(Owner&)> action);
   void set_fence(const FileLock& lock, std::optional<LockFence> fence);
+  /// The owner's fence then also applies to the processes that have inherited `descriptor`.
+  void set_shared_descriptor(const FileLock& lock, SharedDescriptor descriptor);
   void set_confirmed_end_time(const FileLock& lock, TimePoint time);
 
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
-  /// Returns an owner for each distinct fence of the process of `thread_id`.
+  /// Returns an owner for each distinct fence of the process of `thread_id`, and of its inherited locks.
   [[nodiscard]] std::vector<Owner> list_fenced_owners(pid_t thread_id);
 
  private:
@@ -79,6 +83,7 @@ class LockOwners {
   std::map<Key, Owner> owners_;
   /// The owners with a fence, by their process.
   std::map<pid_t, std::map<LockFence, std::set<Key>>> fenced_owners_;
+  std::set<Key> shared_owners_;  ///< Those with a `shared_descriptor`.
   std::atomic<bool> is_empty_ = true;
 };
 

@@ -43,6 +43,8 @@ struct WriteRequest {
   bool is_direct = false;        ///< The request names a lock owner.
   WriteFences fences;
   WriteOrder::Ticket ticket;
+  /// Before any byte changes, a publication with these credentials clears the setuid and setgid bits.
+  std::optional<Credentials> privilege_remover{};
 };
 
 /// One object exists from the first reply that names the inode until the kernel forgets it. Thread-safe.

@@ -61,6 +61,11 @@ FileResult<> LeasedFile::write_bytes(const Caller& caller, WriteRequest request)
       throw_error(EIO, "the write call stalled until the file's lease had ended");
     const LeaseUse use{*this, LeaseMode::exclusive};
     wait_for_lease(call);
+    if (request.privilege_remover) {
+      const PendingHandle handle{*this, *request.privilege_remover, /*is_writable=*/true};
+      check_result(translate_error(contents_->start_truncation(handle.get_id(), get_size(), request.fences)));
+      check_result(call.run_unlocked([&] { return contents_->flush(handle.get_id(), caller.wait); }));
+    }
     if (request.is_direct) std::ignore = get_descriptor(call);  // For get_entry_size.
     wait_for_lease(call);
     apply_write(call, request);

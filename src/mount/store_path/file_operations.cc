@@ -65,9 +65,8 @@ void handle_write(const Request& request, fuse_ino_t number, const char* bytes, 
   } else {
     if (write.is_direct) request.file_system.refresher.wait_for_ownership(inode);
     write.fences = confirm_write_fences(request, inode, *info);
-    run_clearing_privileges(request, inode, [&] {
-      path.check_file_result(handle.file->get_pages().write_bytes(caller, std::move(write)));
-    });
+    write.privilege_remover = prepare_privilege_removal(request, inode);
+    path.check_file_result(handle.file->get_pages().write_bytes(caller, std::move(write)));
   }
   fuse_reply_write(request.handle, byte_count);
 }

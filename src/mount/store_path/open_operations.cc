@@ -52,16 +52,30 @@ void handle_open(const Request& request, fuse_ino_t number, fuse_file_info* info
 /// The arguments of a create request, which outlive libfuse's buffer.
 struct Creation {
   Create call;
-  Credentials credentials;
+  CallOptions options;
   fuse_file_info info;
   Attributes attributes;  ///< Of the new file.
   contents::CreationScope scope;
 };
 
+void send_create(const Request& request, const std::shared_ptr<Creation>& creation);
+
+/// Follows a create without O_EXCL whose name another client has taken since its lookup. A reply with that
+/// inode would set its `i_size`, and skip the kernel's checks and O_TRUNC. After ESTALE the kernel looks the
+/// name up again, but only once. So the name is reserved for that lookup.
+void handle_taken_name(const Request& request, const std::shared_ptr<Creation>& creation) {
+  const Stat call{
+      .location = creation->call.location, .groups = Groups::none, .follow = false, .reserves_names = true};
+  request.call_cluster_async(call, creation->options,
+                             [creation](const Request& completed, const Result<StatReply>& reply) {
+                               if (has_status(reply, Status::not_found))
+                                 return send_create(completed, creation);
+                               if (!has_status(reply, Status::stale)) check_result(reply);
+                               throw_errno(ESTALE);
+                             });
+}
+
 void reply_to_create(const Request& request, Creation& creation, const Result<InodeReply>& created) {
-  // The kernel applies the size in this reply to an inode that it may know. After ESTALE, it looks the name
-  // up.
-  if (has_status(created, Status::exists) && (creation.info.flags & O_EXCL) == 0) throw_errno(ESTALE);
   if (has_status(created, Status::stale)) throw_errno(ENOENT);
   StorePath& path = get_store_path(request);
   const InodeId inode = creation.attributes.inode = check_result(created).inode;
@@ -73,9 +87,18 @@ void reply_to_create(const Request& request, Creation& creation, const Result<In
       request.make_entry({location.base, is_nameless ? std::string{} : location.path}, {creation.attributes});
   const auto file = path.get_file(inode);
   const contents::HandleId id = file->get_pages().open_created_file(
-      FileCaller{request}, creation.credentials, creation.info.flags, std::move(contents),
+      FileCaller{request}, creation.options.credentials, creation.info.flags, std::move(contents),
       is_nameless ? std::nullopt : std::optional{request.file_system.aliases.resolve_inode(location.base)});
   reply_with_handle(request, inode, {file, id, is_writable(creation.info)}, creation.info, &entry);
+}
+
+void send_create(const Request& request, const std::shared_ptr<Creation>& creation) {
+  request.call_cluster_async(creation->call, creation->options,
+                             [creation](const Request& completed, const Result<InodeReply>& created) {
+                               if (has_status(created, Status::exists) && (creation->info.flags & O_EXCL) == 0)
+                                 return handle_taken_name(completed, creation);
+                               reply_to_create(completed, *creation, created);
+                             });
 }
 
 void handle_create(const Request& request, fuse_ino_t number, const char* name, mode_t mode,
@@ -91,13 +114,9 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
     call.location.path = std::to_string(request.start_time.time_since_epoch().count());
     call.file_creation = FileCreation::nameless;
   }
-  const auto creation = std::make_shared<Creation>(
-      call, options.credentials, *info, request.make_new_attributes({}, FileType::file, mode, directory),
-      get_store_path(request).get_service().begin_creation());
-  request.call_cluster_async(std::move(call), options,
-                             [creation](const Request& completed, const Result<InodeReply>& created) {
-                               reply_to_create(completed, *creation, created);
-                             });
+  send_create(request, std::make_shared<Creation>(std::move(call), options, *info,
+                                                  request.make_new_attributes({}, FileType::file, mode, directory),
+                                                  get_store_path(request).get_service().begin_creation()));
 }
 
 }  // namespace

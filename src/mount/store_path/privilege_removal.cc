@@ -31,24 +31,26 @@ bool is_privilege_removal(const Request& request, InodeId inode, const Attribute
          !is_in_chown(request.deadline.caller_thread_id);
 }
 
-void run_clearing_privileges(const Request& request, InodeId inode, absl::FunctionRef<void()> change) {
+std::optional<Credentials> prepare_privilege_removal(const Request& request, InodeId inode) {
   CallOptions options = request.get_unchecked_options();
-  if (is_root(options.credentials)) return change();
+  if (is_root(options.credentials)) return std::nullopt;
   const OwnershipGroup ownership = read_ownership(request, inode, options);
-  if ((ownership.mode & (setuid_bit | setgid_bit)) == 0) return change();
+  if ((ownership.mode & (setuid_bit | setgid_bit)) == 0) return std::nullopt;
   options = request.get_caller_options();
-  if (clear_privilege_bits(options.credentials, ownership) == ownership.mode) return change();
-  if (options.credentials.uid == ownership.uid) {
-    check_result(request.try_call_cluster(Chown{inode, {}, {}, /*follow=*/false}, options));
-    return change();
-  }
+  if (clear_privilege_bits(options.credentials, ownership) == ownership.mode) return std::nullopt;
+  if (options.credentials.uid != ownership.uid) return options.credentials;
+  check_result(request.try_call_cluster(Chown{inode, {}, {}, /*follow=*/false}, options));
+  return std::nullopt;
+}
+
+void run_clearing_privileges(const Request& request, InodeId inode, absl::FunctionRef<void()> change) {
+  const std::optional<Credentials> remover = prepare_privilege_removal(request, inode);
+  if (!remover) return change();
   // A publication has the credentials of the latest writable handle, which another user may have opened.
-  StorePath& path = get_store_path(request);
-  const auto file = path.get_service().get_file(inode);
-  const contents::HandleId handle = file->open_handle(options.credentials, /*is_writable=*/true);
+  const auto file = get_store_path(request).get_service().get_file(inode);
+  const contents::HandleId handle = file->open_handle(*remover, /*is_writable=*/true);
   const absl::Cleanup close{[&] { file->close_handle(handle); }};
   change();
-  path.check_file_result(file->flush(handle, FileCaller{request}.wait));
 }
 
 }  // namespace fieldlock::mount

@@ -13,7 +13,11 @@ namespace fieldlock::mount {
 /// another user than the owner. It equals a chown without ids, which the cluster would refuse.
 [[nodiscard]] bool is_privilege_removal(const Request& request, InodeId inode, const AttributeChange& change);
 
-/// Runs `change`. If that clears a bit, it returns only once the cluster has done so.
+/// Precedes a change of the bytes. If that clears a bit, this does so for the owner. For another caller, it
+/// returns the credentials whose publication must.
+[[nodiscard]] std::optional<Credentials> prepare_privilege_removal(const Request& request, InodeId inode);
+
+/// Runs `change`, which commits a publication, so that this clears the bits.
 void run_clearing_privileges(const Request& request, InodeId inode, absl::FunctionRef<void()> change);
 
 }  // namespace fieldlock::mount

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <csignal>
+#include <cstring>
 #include <functional>
 #include <future>
 #include <thread>
@@ -169,6 +170,23 @@ TEST_F(FileLockMount, AProcessThatHasLostALockCannotChangeTheFileThroughAnotherD
   ASSERT_EQ(set_flock(other, LOCK_EX), 0);
   EXPECT_EQ(get_error_number(::ftruncate(other.get(), 1)), 0);
   EXPECT_EQ(read_path(second_->get_path("file")), "n");
+}
+
+TEST_F(FileLockMount, AProcessThatHasInheritedALostFlockChangesNothing) {
+  // After `flock NUMBER`, only the shell has the lock. The other form runs a child with its descriptor.
+  for (const char* command : {R"(exec 9>>"$1"; flock 9; sh -c "$0" "$2" "$3")", R"(flock "$1" sh -c "$0" "$2" "$3")"}) {
+    SCOPED_TRACE(command);
+    const std::filesystem::path directory = first_->get_path(std::to_string(std::strlen(command)));
+    const std::filesystem::path signal_path = cluster_->get_temporary_directory() / directory.filename();
+    const char* child = R"(mkdir "$0"; until [ -e "$1" ]; do sleep 0.02; done; mkdir "$0/late")";
+    ChildProcess shell{{"/bin/sh", "-c", command, child, first_->get_path("file"), directory, signal_path}};
+    ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(directory); }));
+    replace_holder(wait_for_flock, "new");
+    EXPECT_TRUE(std::filesystem::create_directory(directory / "unrelated"));
+    write_path(signal_path, "");
+    EXPECT_NE(shell.wait_for_exit(60s).exit_code, 0);
+    EXPECT_FALSE(std::filesystem::exists(directory / "late"));
+  }
 }
 
 TEST_F(FileLockMount, ATruncationSucceedsWhileAnotherThreadLocksAndUnlocks) {
