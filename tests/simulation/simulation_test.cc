@@ -78,7 +78,7 @@ TEST(Simulation, PromisesHoldUnderFaults) {
       result, {"results.released", "results.remote_lookup", "results.found_remotely", "membership.verified"});
   expect_counters(result, {"session.replica_narrowed", "txn.denied_by_lower_bound"});
   expect_counters(result, {"shard.read_dropped"});
-  expect_counters(result, {"client.mutation_grants", "client.grant_return", "recall.returned_keys"});
+  expect_counters(result, {"client.mutation_grants", "client.grant_return", "recall.grant_return"});
   expect_counters(result, {"session.overloaded_server", "session.queued_calls", "session.refused_calls"});
 }
 

@@ -103,7 +103,8 @@ void handle_statfs(const Request& request, fuse_ino_t /*inode*/) {
 
 Attributes change_attributes(const Request& request, InodeId inode, const AttributeChange& change) {
   FileSystem& file_system = request.file_system;
-  const CallOptions options = request.get_caller_options();
+  CallOptions options = request.get_caller_options();
+  options.should_cache_result = true;
   const Result<EmptyReply> result =
       std::visit([&](const auto& call) { return request.try_call_cluster(call, options); }, change);
   if (!has_status(result, Status::stale)) {

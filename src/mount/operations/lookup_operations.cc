@@ -38,9 +38,21 @@ void run_deferred_move(const Request& request, InodeId inode) {
   file_system.repeated_renames.put_value(thread_id, {});
 }
 
-/// It omits a directory's statistics, which need a gather: the kernel asks again before it reports them.
+/// The kernel asks again before it reports a size or a time. So this omits a directory's statistics, which need
+/// a gather, and sends no call only for the size group, which each close of a written file has just changed.
 Stat make_lookup_call(const EntryName& name) {
-  return {{name.parent, name.name}, Groups::simple, /*follow=*/false};
+  return {.location = {name.parent, name.name},
+          .groups = Groups::simple,
+          .follow = false,
+          .optional_groups = Groups::size};
+}
+
+/// Returns the attributes of a lookup, with the last reported size group if they lack one.
+Attributes complete_attributes(const Request& request, Attributes attributes) {
+  if (attributes.type == FileType::directory || attributes.size) return attributes;
+  const std::optional<Attributes> reported = request.file_system.nodes.find_attributes(attributes.inode);
+  if (reported) attributes.size = reported->size;
+  return attributes;
 }
 
 int get_lookup_errno(const Request& request, const EntryName& name, Status status) {
@@ -79,7 +91,12 @@ void reply_with_inode(const Request& request, const EntryName& name, const Resul
     file_system.rename_sources.record_refusal(request.deadline.caller_thread_id);
     return reply_with_placeholder(request, name, reply->attributes);
   }
-  Node node{reply->attributes, reply->device_number};
+  Node node{complete_attributes(request, reply->attributes), reply->device_number};
+  if (node.attributes.type != FileType::directory && !node.attributes.size) {
+    const auto sized = request.try_call_cluster(Stat{inode, Groups::size}, request.get_unchecked_options());
+    if (has_status(sized, Status::stale)) return start_lookup(request, name);
+    node.attributes.size = check_result(sized).attributes.size;
+  }
   // The inode may be removed before the kernel's next request, which the node must then answer.
   if (node.attributes.type == FileType::symlink) {
     auto link = request.try_call_cluster(Readlink{inode}, request.get_unchecked_options());
@@ -275,6 +292,7 @@ void prefetch_attributes(const Request& request, InodeId directory, std::string_
   for (std::string& next_name : next_names) {
     Stat call = make_lookup_call({directory, std::move(next_name)});
     call.is_prefetch = true;
+    call.optional_groups = Groups::none;
     file_system.client.execute_async(std::move(call), options, [&file_system](Result<AnyReply> /*result*/) {
       --file_system.prefetch_count;
     });

@@ -36,6 +36,14 @@ Call::Reply change_names(const Request& request, Call call) {
   return change_names(request, std::move(call), request.get_caller_options());
 }
 
+/// The kernel's next request is likely to be about the new inode.
+template <class Call>
+InodeId create_inode(const Request& request, Call call) {
+  CallOptions options = request.get_caller_options();
+  options.should_cache_result = true;
+  return change_names(request, std::move(call), options).inode;
+}
+
 /// Copies the xattrs of the inode at `location`, if it may be in use, before it becomes an orphan.
 void retain_xattrs(const Request& request, const Location& location) {
   FileSystem& file_system = request.file_system;
@@ -60,14 +68,14 @@ void handle_mknod(const Request& request, fuse_ino_t directory, const char* name
               .device_number = device_number,
               .umask = request.get_umask()};
   if (type == FileType::file) call.file_creation = FileCreation::unleased;
-  const InodeId inode = change_names(request, call).inode;
+  const InodeId inode = create_inode(request, call);
   request.reply_entry(EntryName{InodeId{directory}, name},
                       {request.make_new_attributes(inode, type, mode, InodeId{directory}), device_number});
 }
 
 void handle_mkdir(const Request& request, fuse_ino_t directory, const char* name, mode_t mode) {
   const Mkdir call{.location = make_location(directory, name), .mode = mode, .umask = request.get_umask()};
-  InodeId inode = change_names(request, call).inode;
+  InodeId inode = create_inode(request, call);
   // The new directory's one dentry must not be beneath an alias.
   if (AliasTable::is_alias(InodeId{directory})) inode = request.file_system.placeholders.allocate_inode();
   request.file_system.directories.add_reference(inode, {InodeId{directory}, name});
@@ -76,7 +84,7 @@ void handle_mkdir(const Request& request, fuse_ino_t directory, const char* name
 }
 
 void handle_symlink(const Request& request, const char* target, fuse_ino_t directory, const char* name) {
-  const InodeId inode = change_names(request, Symlink{make_location(directory, name), target}).inode;
+  const InodeId inode = create_inode(request, Symlink{make_location(directory, name), target});
   Attributes attributes =
       request.make_new_attributes(inode, FileType::symlink, ACCESSPERMS, InodeId{directory});
   attributes.size->size = std::strlen(target);

@@ -104,7 +104,8 @@ void send_create(const Request& request, const std::shared_ptr<Creation>& creati
 void handle_create(const Request& request, fuse_ino_t number, const char* name, mode_t mode,
                    fuse_file_info* info) {
   const InodeId directory{number};
-  const CallOptions options = request.get_caller_options();
+  CallOptions options = request.get_caller_options();
+  options.should_cache_result = true;
   Create call{.location = {directory, name},
               .mode = mode,
               .file_creation = FileCreation::leased,

@@ -5,8 +5,6 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <csignal>
-
 #include "cluster/mount/mount_fixture.h"
 #include "cluster/mount/run_as_user.h"
 
@@ -115,12 +113,9 @@ TEST_P(StoreMount, AFailedWriteToASetuidFileChangesNoByte) {
   ASSERT_EQ(::chmod(first_->get_path("file").c_str(), 04777), 0);
   const Descriptor file = open_path(mount.get_path("file"), O_WRONLY | O_APPEND);
   ASSERT_EQ(stat_descriptor(file).st_mode & ALLPERMS, 04777);
-  const auto signal_servers = [&](int signal_number) {
-    for (std::uint32_t id = 0; id < cluster_->get_server_count(); ++id) cluster_->send_signal(id, signal_number);
-  };
-  signal_servers(SIGSTOP);
+  for (std::uint32_t id = 0; id < cluster_->get_server_count(); ++id) cluster_->pause_server(id);
   run_as_user(1000, [&] { EXPECT_EQ(::write(file.get(), "a failed write,", 15), -1); });
-  signal_servers(SIGCONT);
+  for (std::uint32_t id = 0; id < cluster_->get_server_count(); ++id) cluster_->resume_server(id);
   run_as_user(1000, [&] { EXPECT_TRUE(wait_until([&] { return ::write(file.get(), "new", 3) == 3; })); });
   EXPECT_EQ(read_path(second_->get_path("file")), "old,new");
   EXPECT_EQ(stat_path(second_->get_path("file")).st_mode & ALLPERMS, 0777);

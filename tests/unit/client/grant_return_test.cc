@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "common/protocol/returned_keys.h"
 #include "unit/client/core_fixture.h"
 
 namespace fieldlock::client {

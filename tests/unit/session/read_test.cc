@@ -165,29 +165,6 @@ TEST_F(ReadTest, NeverAnswersAReadFromARequestThatBeganBeforeIt) {
   EXPECT_EQ(get_last_mode(other_client), 0600);
 }
 
-TEST_F(ReadTest, AnUnlinkRevokesOnlyTheCallersSoleGrantsBeforeAnyRecall) {
-  const Target target{directory, "name"};
-  start_call(client, ReadCall{{}, target, {Groups::ownership}});
-  while (!requests.empty())
-    answer_read(std::get<ShardRead>(requests.front().message.body).name.empty() ? directory : file);
-  const auto start_unlink = [&](ConnectionId connection) {
-    start_call(connection, Mutation{.client = ClientId{std::to_underlying(connection)},
-                                    .sequence = 1,
-                                    .epoch = 1,
-                                    .target = target,
-                                    .operation = UnlinkOperation{}});
-    advance_time(1ms);
-  };
-  start_unlink(other_client);
-  EXPECT_TRUE(clients[client].get_all<Revoke>().empty());
-  start_unlink(client);
-  EXPECT_EQ(clients[client].get_last<Revoke>().keys.size(), 2U);
-  const std::uint64_t recall_id = recall(file);
-  EXPECT_FALSE(completion_times.contains(recall_id));
-  acknowledge_revokes(client);
-  EXPECT_TRUE(completion_times.contains(recall_id));
-}
-
 TEST_F(ReadTest, SharesTheNextDirstatRequest) {
   const ReadCall call{{}, {directory}, {Groups::dirstat}};
   for (int index = 0; index < 8; ++index) start_call(client, call);

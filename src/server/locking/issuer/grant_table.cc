@@ -132,7 +132,6 @@ void GrantTable::on_returned(HolderId holder, const GrantKey& key) {
   auto* holding = std::ranges::find(lock->holdings, holder, &Holding::holder);
   // A recall that is in progress ends by its acknowledgement.
   if (holding == lock->holdings.end() || holding->is_recalled) return;
-  ++returned_key_count_;
   lock->holdings.erase(holding);
   // A key cools to save recalls, and the next write needs none.
   if (lock->state == SimpleLockState::shared && lock->holdings.empty())

@@ -82,7 +82,6 @@ class GrantTable : private HolderLeases::Listener {
   Duration writer_timeout_;
   HolderLeases leases_;
   SimpleLockTable locks_;
-  std::uint64_t& returned_key_count_ = context_.counters.get("recall.returned_keys");
   std::multiset<InodeId> blocked_directories_;
   std::set<InodeId> inherited_absent_name_directories_;
   std::set<GrantKey> inherited_absent_names_;

@@ -142,6 +142,7 @@ void HolderLeases::handle(Peer sender, const ServerLeaseRenewal& renewal) {
 void HolderLeases::handle(Peer sender, const GrantReturn& grant_return) {
   const auto id = holder_ids_.find(sender);
   if (id == holder_ids_.end()) return;
+  context_.counters.record("recall.grant_return");
   for (const GrantKey& key : grant_return.keys) listener_.on_returned(id->second, key);
 }
 
