@@ -109,7 +109,8 @@ struct Stat {
   bool is_prefetch = false;
   /// The reply omits these of `groups` if the cache has all the others.
   Groups optional_groups = Groups::none;
-  /// Delays every change of the path's names by up to 250 ms, so that a call that follows finds the same inode.
+  /// Delays every change of the path's names by up to 250 ms, so that a call that follows finds the same
+  /// inode.
   bool reserves_names = false;
 };
 struct Access {

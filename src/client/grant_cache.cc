@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::size_t bytes_per_weight_unit = 256;
 
-bool has_granted_group(const std::optional<InodeValue>& value) { return value && value->granted != Groups::none; }
+bool has_granted_group(const std::optional<InodeValue>& value) {
+  return value && value->granted != Groups::none;
+}
 
 bool is_directory(const CachedName& name) {
   return name.binding && name.binding->type == FileType::directory;

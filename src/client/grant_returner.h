@@ -32,7 +32,8 @@ class GrantReturner {
   void append_written_keys(const Mutation& mutation, std::vector<GrantKey>& keys) const;
 
   const GrantCache& cache_;
-  boost::container::deque<ChangedInode> changed_inodes_;  ///< Unlike std::deque, it allocates at its first use.
+  boost::container::deque<ChangedInode>
+      changed_inodes_;  ///< Unlike std::deque, it allocates at its first use.
 };
 
 }  // namespace fieldlock::client

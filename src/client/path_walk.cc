@@ -46,7 +46,10 @@ Groups get_search_groups(const Credentials& credentials) {
 }  // namespace
 
 PathWalk::PathWalk(const Location& location, const Credentials& credentials, const WalkOptions& options)
-    : location_(location), credentials_(credentials), options_(options), uses_cache_(!options.reserves_names) {
+    : location_(location),
+      credentials_(credentials),
+      options_(options),
+      uses_cache_(!options.reserves_names) {
   start();
 }
 
@@ -338,7 +341,9 @@ const InodeValue* PathWalk::find_value(const Selection& selection, Groups option
     return &*answer_;
   }
   const InodeValue* cached = cache_ != nullptr ? cache_->find_inode(inode_) : nullptr;
-  return cached != nullptr && covers_selection(*cached, cached->granted | optional_groups, selection) ? cached : nullptr;
+  return cached != nullptr && covers_selection(*cached, cached->granted | optional_groups, selection)
+             ? cached
+             : nullptr;
 }
 
 bool PathWalk::is_plain_last_name() const {

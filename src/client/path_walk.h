@@ -113,7 +113,8 @@ class PathWalk {
   /// Returns whether the current inode is a directory that may be searched. Otherwise the state changes.
   [[nodiscard]] bool require_search();
   [[nodiscard]] std::optional<Status> check_search();
-  [[nodiscard]] const InodeValue* find_value(const Selection& selection, Groups optional_groups = Groups::none);
+  [[nodiscard]] const InodeValue* find_value(const Selection& selection,
+                                             Groups optional_groups = Groups::none);
   [[nodiscard]] bool is_plain_last_name() const;
 
   const Location& location_;

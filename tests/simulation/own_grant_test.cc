@@ -8,7 +8,8 @@ namespace {
 HistoryRecord execute_with_grants(Scenario& scenario, ClientProcess& client, const AnyRequest& request) {
   std::optional<HistoryRecord> result;
   client.run_after(0s, [&] {
-    client.execute(request, {.should_cache_result = true}, [&](const HistoryRecord& record) { result = record; });
+    client.execute(request, {.should_cache_result = true},
+                   [&](const HistoryRecord& record) { result = record; });
   });
   while (!result) scenario.run_for(1ms);
   return *result;

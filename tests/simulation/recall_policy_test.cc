@@ -31,7 +31,8 @@ TEST(RecallPolicyScenario, AResentRenameDoesNotWaitForAStuckHolder) {
         scenario.execute(writer, Rename{"/f", "/d/f", false, RecallPolicy::fail_if_slow}, 20ms);
     ASSERT_TRUE(!unknown.result && unknown.result.error().status == Status::unknown);
     std::optional<HistoryRecord> resend;
-    writer.run_after(0s, [&] { writer.resend(unknown, 30s, [&](const HistoryRecord& record) { resend = record; }); });
+    writer.run_after(
+        0s, [&] { writer.resend(unknown, 30s, [&](const HistoryRecord& record) { resend = record; }); });
     scenario.run_for(2 * write_margin);
     ASSERT_TRUE(resend);
     EXPECT_TRUE(!resend->result && resend->result.error().status == Status::busy);

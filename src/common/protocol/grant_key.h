@@ -35,8 +35,9 @@ struct GrantKey {
   }
 };
 
-/// Client to session server, or holder to authority. The sender has dropped `keys`, and ignores grants on them
-/// in the replies to its earlier requests. The receiver handles it before any later request. It has no answer.
+/// Client to session server, or holder to authority. The sender has dropped `keys`, and ignores grants on
+/// them in the replies to its earlier requests. The receiver handles it before any later request. It has no
+/// answer.
 struct GrantReturn {
   std::vector<GrantKey> keys;
 };

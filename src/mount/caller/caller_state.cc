@@ -127,9 +127,7 @@ std::optional<pid_t> read_status_id(pid_t thread_id, std::string_view key) {
 
 pid_t read_process_id(pid_t thread_id) { return read_status_id(thread_id, "Tgid:").value_or(thread_id); }
 
-pid_t read_parent_id(pid_t thread_id) {
-  return read_status_id(thread_id, "PPid:").value_or(0);
-}
+pid_t read_parent_id(pid_t thread_id) { return read_status_id(thread_id, "PPid:").value_or(0); }
 
 bool has_fatal_signal(pid_t thread_id) {
   std::uint64_t pending_mask = 0;

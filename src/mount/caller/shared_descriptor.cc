@@ -25,7 +25,8 @@ std::optional<SharedDescriptor> find_locked_descriptor(pid_t thread_id) {
   if (!call || !call->has_native_number() || !is_description_lock(*call)) return std::nullopt;
   const auto number = static_cast<int>(call->arguments[0]);
   const SharedDescriptor parent{read_parent_id(thread_id), number};
-  return is_same_description(thread_id, parent) ? parent : SharedDescriptor{read_process_id(thread_id), number};
+  return is_same_description(thread_id, parent) ? parent
+                                                : SharedDescriptor{read_process_id(thread_id), number};
 }
 
 bool has_shared_descriptor(pid_t thread_id, SharedDescriptor descriptor, InodeId inode) {

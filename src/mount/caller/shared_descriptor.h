@@ -19,7 +19,8 @@ struct SharedDescriptor {
 /// its parent's, if they share the description, because the command `flock NUMBER` exits at once.
 [[nodiscard]] std::optional<SharedDescriptor> find_locked_descriptor(pid_t thread_id);
 
-/// Returns whether a thread has the description of `descriptor` under the same number, and that is of `inode`.
+/// Returns whether a thread has the description of `descriptor` under the same number, and that is of
+/// `inode`.
 [[nodiscard]] bool has_shared_descriptor(pid_t thread_id, SharedDescriptor descriptor, InodeId inode);
 
 }  // namespace fieldlock::mount

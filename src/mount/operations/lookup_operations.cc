@@ -38,8 +38,9 @@ void run_deferred_move(const Request& request, InodeId inode) {
   file_system.repeated_renames.put_value(thread_id, {});
 }
 
-/// The kernel asks again before it reports a size or a time. So this omits a directory's statistics, which need
-/// a gather, and sends no call only for the size group, which each close of a written file has just changed.
+/// The kernel asks again before it reports a size or a time. So this omits a directory's statistics, which
+/// need a gather, and sends no call only for the size group, which each close of a written file has just
+/// changed.
 Stat make_lookup_call(const EntryName& name) {
   return {.location = {name.parent, name.name},
           .groups = Groups::simple,

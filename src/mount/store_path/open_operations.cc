@@ -93,12 +93,13 @@ void reply_to_create(const Request& request, Creation& creation, const Result<In
 }
 
 void send_create(const Request& request, const std::shared_ptr<Creation>& creation) {
-  request.call_cluster_async(creation->call, creation->options,
-                             [creation](const Request& completed, const Result<InodeReply>& created) {
-                               if (has_status(created, Status::exists) && (creation->info.flags & O_EXCL) == 0)
-                                 return handle_taken_name(completed, creation);
-                               reply_to_create(completed, *creation, created);
-                             });
+  request.call_cluster_async(
+      creation->call, creation->options,
+      [creation](const Request& completed, const Result<InodeReply>& created) {
+        if (has_status(created, Status::exists) && (creation->info.flags & O_EXCL) == 0)
+          return handle_taken_name(completed, creation);
+        reply_to_create(completed, *creation, created);
+      });
 }
 
 void handle_create(const Request& request, fuse_ino_t number, const char* name, mode_t mode,
@@ -115,9 +116,10 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
     call.location.path = std::to_string(request.start_time.time_since_epoch().count());
     call.file_creation = FileCreation::nameless;
   }
-  send_create(request, std::make_shared<Creation>(std::move(call), options, *info,
-                                                  request.make_new_attributes({}, FileType::file, mode, directory),
-                                                  get_store_path(request).get_service().begin_creation()));
+  send_create(request,
+              std::make_shared<Creation>(std::move(call), options, *info,
+                                         request.make_new_attributes({}, FileType::file, mode, directory),
+                                         get_store_path(request).get_service().begin_creation()));
 }
 
 }  // namespace

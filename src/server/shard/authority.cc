@@ -290,7 +290,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
     } else if (request.sent_time && execution.is_journaled && execution.result->status == Status::ok) {
       co_await state_.wait_for_commit(execution.required_index);
       auto read = reads_.read_changed_target(requester.peer, *request.sent_time, request.mutation.target);
-      reply = read ? ShardReplyBody{MutationWithRead{*execution.result, std::move(*read)}} : *execution.result;
+      reply =
+          read ? ShardReplyBody{MutationWithRead{*execution.result, std::move(*read)}} : *execution.result;
     } else {
       co_return mutation_replies_.send_after_commit(execution.required_index, requester,
                                                     auto(*execution.result));

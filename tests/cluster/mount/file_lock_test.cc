@@ -174,7 +174,8 @@ TEST_F(FileLockMount, AProcessThatHasLostALockCannotChangeTheFileThroughAnotherD
 
 TEST_F(FileLockMount, AProcessThatHasInheritedALostFlockChangesNothing) {
   // After `flock NUMBER`, only the shell has the lock. The other form runs a child with its descriptor.
-  for (const char* command : {R"(exec 9>>"$1"; flock 9; sh -c "$0" "$2" "$3")", R"(flock "$1" sh -c "$0" "$2" "$3")"}) {
+  for (const char* command :
+       {R"(exec 9>>"$1"; flock 9; sh -c "$0" "$2" "$3")", R"(flock "$1" sh -c "$0" "$2" "$3")"}) {
     SCOPED_TRACE(command);
     const std::filesystem::path directory = first_->get_path(std::to_string(std::strlen(command)));
     const std::filesystem::path signal_path = cluster_->get_temporary_directory() / directory.filename();

@@ -27,7 +27,8 @@ class GrantReturnTest : public CoreFixture {
     server.is_withholding_results = false;
     const Call call = server.calls.back();
     const ReadCall read{.target = std::get<Mutation>(call.body).target, .selection = {Groups::simple}};
-    send_to_client(MutationGrants{call.call_id, std::get<ReadResult>(server.answer_call({.body = read}).body)});
+    send_to_client(
+        MutationGrants{call.call_id, std::get<ReadResult>(server.answer_call({.body = read}).body)});
     send_to_client(server.answer_call(call));
     EXPECT_TRUE(wait_for_result(outcome));
   }

@@ -62,7 +62,9 @@ class ScriptedServer {
                        acknowledged_sequence = acknowledgement.revoke_sequence;
                      },
                      [&](const ResultRelease& release) { releases.push_back(release); },
-                     [&](const GrantReturn& grant_return) { std::ranges::copy(grant_return.keys, std::back_inserter(returned_keys)); },
+                     [&](const GrantReturn& grant_return) {
+                       std::ranges::copy(grant_return.keys, std::back_inserter(returned_keys));
+                     },
                      [&](const Goodbye&) { ++goodbye_count; },
                      [](const ReleaseName&) {},
                      [](const Receipt&) {},

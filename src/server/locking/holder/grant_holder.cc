@@ -41,15 +41,15 @@ Router::Pending<FetchResult> GrantHolder::fetch(const Target& target, Selection 
   Router::Address address = get_home_shard(target.inode);
   if (!target.name.empty()) address = NameAddress{target.inode, make_name_key(target).name_hash};
   const Future<FetchResult> future{context_.scheduler};
-  const std::uint64_t id = router_.send(
-      address,
-      ShardRead{target.inode, target.name, std::move(selection), context_.scheduler.get_time(),
-                reservation_id, false, /*is_forwardable=*/true},
-      [this, future, target = target, position = get_return_position()](ShardId shard,
-                                                                        ShardReplyBody&& body) mutable {
-        future.set(
-            record_grants(shard, std::move(target), position, std::get<ShardReadResult>(std::move(body))));
-      });
+  const std::uint64_t id =
+      router_.send(address,
+                   ShardRead{target.inode, target.name, std::move(selection), context_.scheduler.get_time(),
+                             reservation_id, false, /*is_forwardable=*/true},
+                   [this, future, target = target, position = get_return_position()](
+                       ShardId shard, ShardReplyBody&& body) mutable {
+                     future.set(record_grants(shard, std::move(target), position,
+                                              std::get<ShardReadResult>(std::move(body))));
+                   });
   return {router_, id, future};
 }
 

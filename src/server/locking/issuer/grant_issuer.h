@@ -33,8 +33,8 @@ class GrantIssuer {
   [[nodiscard]] LogIndex register_grants(Peer sender, const std::optional<LockKey>& name_key,
                                          const ShardReadResult& result);
   /// Adds a lease and grants to `result`, which must be committed and current.
-  void add_grants(Peer sender, TimePoint sent_time, GrantPurpose purpose, const std::optional<LockKey>& name_key,
-                  ShardReadResult& result);
+  void add_grants(Peer sender, TimePoint sent_time, GrantPurpose purpose,
+                  const std::optional<LockKey>& name_key, ShardReadResult& result);
   /// See GrantAdmission::record_unlink.
   void record_unlink(InodeId directory) { admission_.record_unlink(directory); }
 
