@@ -3,6 +3,7 @@
 import argparse
 import os
 import re
+import secrets
 import shutil
 import subprocess
 import tempfile
@@ -10,6 +11,7 @@ import time
 
 from .barrier import Barrier
 from .counters import Counters, read_metrics, read_socket_segments
+from .store import ACCESS_KEY_ID, get_store_location, start_store_server
 from .waiting import wait_until
 from .workspace import Process, Workspace
 
@@ -45,7 +47,8 @@ class Cluster(Workspace):
         subprocess.run(["sync", "--file-system", self.series.data_directory], check=True)
 
     def set_up(self) -> None:
-        texts = self.barrier.broadcast_value(self.make_config_texts() if self.series.index == 0 else None)
+        secret_key = self.start_store() if self.series.stores else ""
+        texts = self.barrier.broadcast_value(self.make_config_texts(secret_key) if self.series.index == 0 else None)
         self.client_config_path.touch(0o600)
         self.client_config_path.write_text(texts[-1])
         if self.is_server:
@@ -55,14 +58,28 @@ class Cluster(Workspace):
             self.wait_for_start(self.start_server(), self.is_ready)
         self.barrier.broadcast_value()
 
-    def make_config_texts(self) -> list[str]:
+    def start_store(self) -> str:
+        """Returns the secret key."""
+        paths = self.barrier.gather_values(str(self.directory.resolve() / "drive"))
+        paths, secret_key = self.barrier.broadcast_value([paths, secrets.token_hex(16)])
+        first_index = len(self.series.hosts) - len(self.series.stores)
+        if self.series.index >= first_index:
+            start_store_server(self, self.series.index - first_index, paths[first_index:], secret_key)
+        self.barrier.broadcast_value()
+        return str(secret_key)
+
+    def make_config_texts(self, secret_key: str) -> list[str]:
         """Returns each server's configuration, and then the clients'."""
         if self.series.config:
             return [self.series.config.read_text()]
         directory = self.directory / "cluster"
         flags = ["--directory", directory, "--hosts", ",".join(self.series.servers)]
         flags += ["--base-port", get_client_port(self.series, 0), *self.options.init_flag]
-        self.run_process(["fieldlock", "cluster", "init", *flags])
+        environment = {}
+        if self.series.stores:
+            flags += ["--store", get_store_location(self.series)]
+            environment = {"AWS_ACCESS_KEY_ID": ACCESS_KEY_ID, "AWS_SECRET_ACCESS_KEY": secret_key}
+        self.run_process(["fieldlock", "cluster", "init", *flags], environment)
         names = [*(f"server-{index}/server.toml" for index in range(len(self.series.servers))), "client.toml"]
         return [(directory / name).read_text() for name in names]
 

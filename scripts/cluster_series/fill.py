@@ -11,13 +11,13 @@ WRITERS_PER_SERVER = 64
 
 def fill_cluster(workspace: Workspace, cluster: Cluster) -> None:
     series, options = workspace.series, workspace.options
-    generator_index = series.index - len(series.servers)
+    generator_index = series.generator_index
     generator_count = len(series.generators)
     command = ["fieldlock-fill", "--config", cluster.client_config_path, "--root", "/fill-" + options.name]
     command += ["--directories", -(-options.fill // FILES_PER_DIRECTORY), "--files-per-directory", FILES_PER_DIRECTORY]
     command += ["--io-threads", options.io_threads] if options.io_threads else []
     start_time = time.monotonic()
-    if generator_index >= 0:
+    if generator_index is not None:
         flags = ["--process-count", generator_count, "--process-index", generator_index]
         flags += ["--writers", max(WRITERS_PER_SERVER * len(series.servers) // generator_count, 1)]
         workspace.run_process([*command, "create", *flags])

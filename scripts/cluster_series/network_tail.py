@@ -14,19 +14,19 @@ MAX_NETWORK_TAIL_MS = 25.0
 def measure_network_tail_ms(workspace: Workspace, barrier: Barrier) -> float:
     series, options = workspace.series, workspace.options
     addresses = [f"{host}:{get_client_port(series, index)}" for index, host in enumerate(series.servers)]
-    generator_index = series.index - len(addresses)
-    if generator_index < 0:
+    generator_index = series.generator_index
+    if series.index < len(addresses):
         flags = ["--address", addresses[series.index], "--duration", 1e6]
         workspace.start_process("echo", ["fieldlock-echo", "serve", *flags])
         time.sleep(0.5)
     barrier.broadcast_value()
     text = ""
-    if generator_index >= 0:
+    if generator_index is not None:
         count = len(series.generators)
         flags = ["--connections", len(range(generator_index, ECHO_CONNECTION_COUNT, count))]
         flags += ["--rate", options.rate * ECHO_CALLS_PER_FILE / count, "--duration", options.echo]
         text = workspace.run_process(["fieldlock-echo", "load", *flags, *addresses])
-    if outputs := barrier.gather_values(text)[len(addresses):]:
+    if outputs := barrier.gather_values(text)[len(addresses):][:len(series.generators)]:
         paths = [workspace.directory / f"echo-{index}" for index in range(len(outputs))]
         for path, output in zip(paths, outputs):
             path.write_text(output)

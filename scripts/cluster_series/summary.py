@@ -32,8 +32,17 @@ def format_servers(servers: list[Counters], job_rate: float) -> list[str]:
     ]
 
 
-def format_summary(report: dict[str, Any], server_count: int) -> str:
-    servers, generators = report["machines"][:server_count], report["machines"][server_count:]
+def format_mounts(report: dict[str, Any], generators: list[Counters], job_rate: float) -> list[str]:
+    return [
+        f"mounts {sum(get_rates(generators, 'mount_run_seconds')) / job_rate * 1e6:.0f} us/job",
+        f"max busy generator cores {max(get_rates(generators, 'busy_seconds')):.1f}",
+        f"{report['verification']['compared_file_count']} files compared",
+    ]
+
+
+def format_summary(report: dict[str, Any], server_count: int, generator_count: int) -> str:
+    servers, others = report["machines"][:server_count], report["machines"][server_count:]
+    generators, stores = others[:generator_count], others[generator_count:]
     job_rate = max(report["jobs_per_second"], 1)
     latencies = ", ".join(
         f"{name} {operation['p50_ms']}/{operation['p99_ms']}/{operation['max_ms']}"
@@ -44,6 +53,8 @@ def format_summary(report: dict[str, Any], server_count: int) -> str:
         f"{report['name']}: {job_rate:.0f} jobs/s, job p99 {report['job_p99_ms']}, p50/p99/max {latencies}",
         *(format_servers(servers, job_rate) if servers else []),
         f"busiest generator thread {get_busiest_thread_share(generators):.0%}",
+        *(format_mounts(report, generators, job_rate) if "mount_run_seconds" in generators[0] else []),
+        *([f"max busy store cores {max(get_rates(stores, 'busy_seconds')):.1f}"] if stores else []),
         f"{report['verification']['violation_count']} violations",
         "; ".join(report["missed_limits"]) or "within all limits",
     ]

@@ -1,7 +1,9 @@
 """A run of fieldlock-bench, with its faults."""
 
 import json
+import re
 import signal
+import threading
 import time
 from contextlib import suppress
 from operator import itemgetter
@@ -23,6 +25,11 @@ from .summary import format_summary
 from .waiting import wait_until
 from .workspace import Process, Workspace
 
+PAUSED_MOUNT_SHARE = 0.01
+# A slow server alternates between these two.
+SLOW_STOP_SECONDS = 0.09
+SLOW_RUN_SECONDS = 0.01
+
 
 class WorkloadRun:
     """This machine's part of the run."""
@@ -30,11 +37,15 @@ class WorkloadRun:
     def __init__(self, workspace: Workspace, cluster: Cluster) -> None:
         self.workspace, self.cluster, self.barrier = workspace, cluster, cluster.barrier
         self.series, self.options = workspace.series, workspace.options
-        self.generator_index: int = self.series.index - len(self.series.servers)
+        self.generator_index: int | None = self.series.generator_index
         self.generator: Process | None = None
-        mount_count = 0 if cluster.is_server else self.options.mount_count
+        mount_count = 0 if self.generator_index is None else self.options.mount_count
         self.mount_points = [workspace.directory / f"mount-{index}" for index in range(mount_count)]
         self.mounts: list[Process] = []
+        self.paused_mount_count = 0  # The first ones.
+        self.is_slow = False
+        self.has_window_ended = threading.Event()
+        workspace.callback(self.has_window_ended.set)
         self.history_path = workspace.directory / "history.jsonl"
         self.command_path: Path = self.options.bin / "fieldlock"
         self.start_counters: Counters = {}
@@ -42,21 +53,23 @@ class WorkloadRun:
         self.extra_report: dict[str, Any] = {}
 
     def measure_workload(self, network_tail_ms: float | None) -> bool:
-        """Returns whether all generators exited with code 0, and no server exited by itself."""
+        """Returns whether all generators exited with code 0, no server exited by itself, and no step failed on a
+        mount that was not paused."""
         if self.options.mount_count:
             self.start_mounts(self.mount_points)
         if self.options.compact:
             if self.cluster.is_server:
                 self.cluster.start_full_compaction()
             self.barrier.broadcast_value()
-        if not self.cluster.is_server:
+        if self.generator_index is not None:
             self.generator = self.start_generator(network_tail_ms)
         counters = self.measure_window()
+        self.has_window_ended.set()
         error = None
         if self.generator and self.generator.wait(self.series.timeout) != 0:
             error = f"fieldlock-bench exited with {self.generator.returncode}: {self.workspace.read_log_tail()}"
         self.barrier.broadcast_value()
-        error = error or self.cluster.find_server_error()
+        error = error or self.cluster.find_server_error() or self.find_mount_error()
         report_text = (self.workspace.directory / "report").read_text() if self.generator_index == 0 else ""
         results = self.barrier.gather_values({"counters": counters, "error": error, "report": report_text})
         if results:
@@ -65,6 +78,11 @@ class WorkloadRun:
             own_path = self.history_path if self.history_path.exists() else None
             self.barrier.gather_files(own_path, get_history_path(self.series, self.options))
         return bool(self.barrier.broadcast_value(all(result["error"] is None for result in results)))
+
+    def find_mount_error(self) -> str | None:
+        paused_paths = set(map(str, self.mount_points[:self.paused_mount_count]))
+        failures = re.finditer(r"(?m)^\d+ steps failed on (.*?): .*", self.workspace.log_path.read_text())
+        return next((failure[0] for failure in failures if failure[1] not in paused_paths), None)
 
     def start_mounts(self, paths: list[Path]) -> None:
         command = ["fieldlock", "mount", "--config", self.cluster.client_config_path]
@@ -88,7 +106,10 @@ class WorkloadRun:
             flags += ["--history", self.history_path, "--clock-address", clock_address]
         if self.options.mount_count:
             flags += ["--mounts", *self.mount_points]
-        return self.workspace.start_process("report", ["fieldlock-bench", *flags, *self.options.generator_flags])
+        command = ["fieldlock-bench"]
+        if self.options.aliases:
+            command = ["fieldlock", "run", "--", self.options.bin / "fieldlock-bench"]
+        return self.workspace.start_process("report", [*command, *flags, *self.options.generator_flags])
 
     def wait_for_second(self, second: int) -> None:
         """Returns on all machines when every generator has logged that second of its window, or has exited."""
@@ -103,7 +124,8 @@ class WorkloadRun:
 
     def read_counters(self) -> Counters:
         process = self.generator or self.cluster.server
-        assert process
+        if not process:
+            return read_machine_counters()
         mount_counters = sum_process_counters("mount", self.mounts)
         return read_machine_counters() | read_thread_counters(process) | mount_counters | self.cluster.read_metrics()
 
@@ -115,7 +137,9 @@ class WorkloadRun:
             self.client_count = count_connected_clients(self.command_path, self.cluster.client_config_path)
         faults = [
             (self.options.pause_at, self.pause_last_generator),
+            (self.options.pause_mounts_at, self.pause_mounts),
             (self.options.crash_at, self.crash_busiest_server),
+            (self.options.slow_at, self.slow_busiest_server),
             (self.options.restart_all_at, self.restart_all_servers),
         ]
         for second, inject_fault in sorted((fault for fault in faults if fault[0]), key=itemgetter(0)):
@@ -138,10 +162,41 @@ class WorkloadRun:
             self.generator.send_signal(signal.SIGCONT)
             print(f"{self.options.name}: paused generator {self.generator_index}", flush=True)
 
+    def pause_mounts(self) -> None:
+        """Each paused mount is on another generator machine, if there are enough."""
+        if self.generator_index is None:
+            return
+        generator_count = len(self.series.generators)
+        total_count = max(round(PAUSED_MOUNT_SHARE * generator_count * len(self.mounts)), 1)
+        self.paused_mount_count = len(range(generator_count - 1 - self.generator_index, total_count, generator_count))
+        for mount in self.mounts[:self.paused_mount_count]:
+            mount.send_signal(signal.SIGSTOP)
+            threading.Timer(self.options.downtime, mount.send_signal, [signal.SIGCONT]).start()
+            print(f"{self.options.name}: paused a mount of generator {self.generator_index}", flush=True)
+
+    def is_busiest_server(self) -> bool:
+        """Among those without a fault. All machines must call it."""
+        count = -1.0
+        if self.cluster.is_server and not (self.cluster.is_signaled or self.is_slow):
+            counters = subtract_counters(self.read_counters(), self.start_counters)
+            count = counters.get(get_event_key(self.options.crash_by), 0)
+        counts = self.barrier.gather_values(count)
+        return bool(self.barrier.broadcast_value(counts and counts.index(max(counts))) == self.series.index)
+
+    def slow_busiest_server(self) -> None:
+        def throttle_process(process: Process) -> None:
+            while not self.has_window_ended.wait(SLOW_RUN_SECONDS):
+                process.send_signal(signal.SIGSTOP)
+                time.sleep(SLOW_STOP_SECONDS)
+                process.send_signal(signal.SIGCONT)
+
+        if self.is_busiest_server():
+            self.is_slow = True
+            threading.Thread(target=throttle_process, args=[self.cluster.server]).start()
+            print(f"{self.options.name}: slowed server {self.series.index}", flush=True)
+
     def crash_busiest_server(self) -> None:
-        counters = subtract_counters(self.read_counters(), self.start_counters)
-        counts = self.barrier.gather_values(counters.get(get_event_key(self.options.crash_by), 0))
-        if self.barrier.broadcast_value(counts and counts.index(max(counts))) == self.series.index:
+        if self.is_busiest_server():
             self.cluster.signal_server(signal.Signals["SIG" + self.options.crash_signal])
             print(f"{self.options.name}: sent SIG{self.options.crash_signal} to server {self.series.index}", flush=True)
 
@@ -175,4 +230,4 @@ class WorkloadRun:
             report |= {"name": self.options.name, "machines": [each["counters"] for each in results]}
             with Path(self.series.output_directory, "reports.jsonl").open("a") as output:
                 print(json.dumps(report), file=output)
-            print(format_summary(report, len(self.series.servers)), flush=True)
+            print(format_summary(report, len(self.series.servers), len(self.series.generators)), flush=True)

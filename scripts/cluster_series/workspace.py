@@ -36,18 +36,25 @@ class Workspace(ExitStack):
     def get_output_path(self, suffix: str) -> Path:
         return Path(self.series.output_directory, f"{self.options.name}-{self.series.index}.{suffix}")
 
-    def start_process(self, output_name: str, command: Sequence[object], stop_signal: int = signal.SIGKILL) -> Process:
-        """Its standard output goes to the file `output_name` in the directory."""
-        environment = os.environ | dict(setting.split("=", 1) for setting in self.options.environment)
+    def start_process(
+        self,
+        output_name: str,
+        command: Sequence[object],
+        stop_signal: int = signal.SIGKILL,
+        environment: dict[str, str] | None = None,
+    ) -> Process:
+        """Its standard output goes to the file `output_name` in the directory. `environment` has further variables."""
+        settings = dict(setting.split("=", 1) for setting in self.options.environment)
+        environment = os.environ | settings | (environment or {})
         arguments = [str(self.options.bin / command[0]), *map(str, command[1:])]
         with (self.directory / output_name).open("w") as output, self.log_path.open("a") as log:
             process = subprocess.Popen(arguments, stdout=output, stderr=log, env=environment)
         self.callback(stop_process, process, stop_signal)
         return process
 
-    def run_process(self, command: Sequence[object]) -> str:
+    def run_process(self, command: Sequence[object], environment: dict[str, str] | None = None) -> str:
         """Returns its standard output."""
-        process = self.start_process("output", command)
+        process = self.start_process("output", command, environment=environment)
         if process.wait(self.series.timeout) != 0:
             raise ChildProcessError(f"{process.args!r} exited with {process.returncode}: {self.read_log_tail()}")
         return (self.directory / "output").read_text()

@@ -115,6 +115,20 @@ TEST_F(SeriesTest, ChecksTheHistoryOfARunWithEveryFault) {
   EXPECT_THAT(read_output("faults-0.server.log"), ContainsRegex("starting server 0.*starting server 0"));
 }
 
+TEST_F(SeriesTest, MountsUnderAliasesOutlastASlowServerAndAPausedMount) {
+  if (::geteuid() != 0 || ::access("/dev/fuse", R_OK | W_OK) != 0) GTEST_SKIP() << "needs root and /dev/fuse";
+  std::ofstream{get_path("workload.toml"), std::ios::app} << "system_calls = true\n";
+  fs::permissions(sandbox.get_temporary_directory(), fs::perms::others_exec, fs::perm_options::add);
+  start_series(
+      3,
+      {fmt::format("faults --mount-count 2 --aliases --init-flag=--store={} --environment XDG_CACHE_HOME={} "
+                   "--pause-mounts-at 1 --slow-at 1 --downtime 0.5",
+                   get_path("store").string(), get_path("cache").string())});
+  EXPECT_THAT(wait_for_series(), AllOf(HasSubstr("paused a mount of generator 1"), HasSubstr("slowed server"),
+                                       ContainsRegex("[1-9][0-9]* files compared, 0 violations")));
+  EXPECT_TRUE(fs::exists(get_path("cache/fieldlock")));
+}
+
 TEST_F(SeriesTest, FailsIfTheHistoryOfARunningClusterHasAViolation) {
   const TestCluster cluster;
   // This wrapper hides the creation of the directories from the checker.
