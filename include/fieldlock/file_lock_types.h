@@ -38,13 +38,6 @@ struct FileLock {
   bool is_open = false;
 };
 
-/// For mounts: identifies the locks that one owner holds in a file under one lock lease.
-struct FileLockFence {
-  std::uint64_t lease = 0;  ///< Unique on the file's shard.
-  FileLockKind kind = FileLockKind::range;
-  std::uint64_t owner = 0;
-};
-
 /// The distinct fences of one mutation.
 inline constexpr std::size_t max_lock_fence_count = 1024;
 

@@ -54,10 +54,6 @@ class FileLocks {
   [[nodiscard]] Result<LockFence> get_lock_fence(const FileLock& lock) const;
   void get_lock_fence_async(const FileLock& lock, Callback<LockFence> callback) const;
 
-  /// For mounts: confirms the locks likewise, and yields the value of SetSize::file_lock_fence.
-  void get_fence_async(const FileLock& lock, const CallOptions& options,
-                       Callback<FileLockFence> callback) const;
-
   [[nodiscard]] Result<FileLockReport> list_locks(InodeId inode, const CallOptions& options = {}) const;
 
   /// For mounts: the owner of `lock` may be about to unlock. For a moment, calls that do not wait for its

@@ -11,7 +11,6 @@
 
 #include "fieldlock/file_lock_types.h"
 #include "fieldlock/types.h"
-#include "fieldlock/write_lock.h"
 
 namespace fieldlock {
 
@@ -75,7 +74,6 @@ struct Create {
   using Reply = InodeReply;
   Location location;
   std::uint32_t mode = 0644;
-  WriterId writer{};  ///< For mounts: the first holder of the write lock.
   FileType type = FileType::file;
   std::uint64_t device_number = 0;  ///< Of a device, which only root may create.
   FileCreation file_creation = FileCreation::plain;
@@ -150,11 +148,9 @@ struct SetSize {
   std::uint64_t size = 0;
   /// The caller checked write permission when it opened the file, as for ftruncate. Needs a handle.
   bool is_open_for_writing = false;
-  /// The caller's content store holds all `size` bytes. See SizeGroup::written_size.
-  bool is_written = false;
-  write_lock::Step step{};  ///< For mounts.
-  /// For mounts: unless that owner still holds a lock on the file, the call fails with Status::no_locks.
-  std::optional<FileLockFence> file_lock_fence{};
+  /// For `fieldlock data-directory freeze`: `size` is the length of a content file that a dead mount has
+  /// written, and this is its mtime. Status::lock_lost means that the file has no such writes.
+  std::optional<std::int64_t> recovered_mtime_ns{};
 };
 struct SetTimes {
   using Reply = EmptyReply;

@@ -149,43 +149,6 @@ struct XattrGroup {
   bool operator==(const XattrGroup&) const = default;
 };
 
-/// Identifies one acquisition of a file's write lock. The writer chooses it at random; zero means none.
-enum class WriterId : std::uint64_t {};
-
-/// What mounts record about the contents of a regular file. It keeps its default value while no mount writes
-/// the file and no truncation discards contents. docs/design/write-lock.md describes the protocol.
-struct ContentState {
-  /// Selects the file of the content store, which must exist if SizeGroup::written_size is not 0.
-  std::uint64_t generation = 0;
-  /// The generations above `generation`, up to this one, are reserved for copies.
-  std::uint64_t last_generation = 0;
-  WriterId writer{};                ///< The holder of the write lock.
-  std::uint64_t copy_checksum = 0;  ///< Of the bytes that were last copied from an abandoned generation.
-  /// Any bytes that the store holds beyond the written size are unpublished writes, never truncated bytes.
-  bool is_tail_valid = false;
-  /// A writer lost the lock and may still change this generation, so the next writer must copy it.
-  bool is_abandoned = false;
-  bool is_publication_requested = false;  ///< A reader waits for the writer's size.
-  bool is_recalled = false;               ///< A request waits for the write lock. It is not stored.
-  bool operator==(const ContentState&) const = default;
-};
-
-/// What another mount needs to publish the writes of a dead one. It has its default value unless the file has
-/// a writer or an abandoned generation.
-struct RecoveryState {
-  /// The content file's own mtime at the latest acquisition or publication. Any other shows a later write.
-  std::int64_t content_mtime_ns = 0;
-  /// Unless 0, a truncation of the abandoned generation has ended its valid tail at this offset.
-  std::uint64_t tail_end_offset = 0;
-  bool is_mtime_set = false;  ///< Since the generation was abandoned, so its writes do not change the mtime.
-
-  /// Returns how many of the first `length` bytes of the content file precede `tail_end_offset`.
-  [[nodiscard]] std::uint64_t limit_length(std::uint64_t length) const {
-    return tail_end_offset != 0 && tail_end_offset < length ? tail_end_offset : length;
-  }
-  bool operator==(const RecoveryState&) const = default;
-};
-
 /// The state of a regular file's contents, in a cluster with a content store.
 struct ContentSummary {
   std::uint64_t version = 0;  ///< It grows with each change of the bytes or the size, and with nothing else.
@@ -213,11 +176,9 @@ struct SizeGroup {
   std::int64_t mtime_ns = 0;
   std::int64_t atime_ns = 0;
   std::int64_t ctime_ns = 0;
-  /// The count of leading bytes that a content store holds; the rest of the file reads as zeros. It is the
-  /// lowest size since a mount last published, or since the last SetSize with `is_written`.
+  /// The count of leading bytes that are in a data directory of release 0.4.1 or earlier, or that an import
+  /// without a content store has omitted. The first change in a cluster with a store makes it 0.
   std::uint64_t written_size = 0;
-  ContentState content;
-  RecoveryState recovery;
   ContentSummary summary;
   bool operator==(const SizeGroup&) const = default;
 };

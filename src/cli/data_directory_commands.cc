@@ -9,8 +9,8 @@
 
 #include "cli/cluster/cluster_files.h"
 #include "cli/cluster/store_addition.h"
-#include "cli/migration/content_caller.h"
 #include "cli/migration/directory_identity.h"
+#include "cli/migration/identity_caller.h"
 #include "common/config/files.h"
 #include "common/config/store_config.h"
 #include "common/json/terminal_escape.h"
@@ -37,11 +37,10 @@ class Migration {
  public:
   Migration(std::string path, const JobArguments& arguments, const Invocation& invocation)
       : path_(std::move(path)), arguments_(arguments), invocation_(invocation) {
-    // The servers hide the id of the data directory from other roles.
     if (const Role role = Cluster::Runtime::get_shared(cluster_)->get_principal().role; role != Role::admin)
       throw CommandError{
           fmt::format("this command needs an admin certificate, but the role is {}", get_role_name(role))};
-    description_ = send_call({IdentityRead{}});
+    description_ = send_call({});
   }
 
   [[nodiscard]] bool has_data_directory() const { return description_.identity.may_have_data_directory(); }
@@ -104,7 +103,7 @@ class Migration {
       id = inspection_.identity ? inspection_.identity->data_directory
                                 : DataDirectoryId{read_random_seed() | 1U};
     get_value_or_throw(freeze_identity(path_, {id, own.namespace_id, own.epoch}));
-    if (send_call({DirectoryBinding{own.epoch, id}}).identity.data_directory != id)
+    if (send_call({own.epoch, id}).identity.data_directory != id)
       throw CommandError{"the cluster was restored or given another data directory during this command"};
     if (inspection_.identity) std::this_thread::sleep_for(old_mount_stop_duration);
     Client client = get_value_or_throw(cluster_.open_session());
@@ -118,8 +117,8 @@ class Migration {
   }
 
  private:
-  [[nodiscard]] NamespaceDescription send_call(const ContentCall& call) const {
-    return get_value_or_throw(send_content_call(cluster_, call, invocation_.get_call_options().timeout));
+  [[nodiscard]] IdentityResult send_call(const IdentityCall& call) const {
+    return get_value_or_throw(send_identity_call(cluster_, call, invocation_.get_call_options().timeout));
   }
 
   [[nodiscard]] std::string read_authority_certificate() const {
@@ -132,7 +131,7 @@ class Migration {
   const Invocation& invocation_;
   const Cluster cluster_ = invocation_.open_cluster();
   const DirectoryInspection inspection_ = get_value_or_throw(inspect_directory(path_));
-  NamespaceDescription description_;
+  IdentityResult description_;
 };
 
 int run_freeze(const DirectoryArguments& arguments, const Invocation& invocation) {

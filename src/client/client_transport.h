@@ -33,10 +33,6 @@ class ClientTransport {  // NOLINT(cppcoreguidelines-special-member-functions)
   [[nodiscard]] virtual ClientProcess get_process() const { return {}; }
   /// See Hello::required_epoch.
   [[nodiscard]] virtual NamespaceEpoch get_required_epoch() const { return {}; }
-  /// See Hello::data_directory.
-  [[nodiscard]] virtual DataDirectoryId get_data_directory() const { return {}; }
-  /// See SetSizeOperation::fingerprint.
-  [[nodiscard]] virtual DirectoryFingerprint get_fingerprint() const { return {}; }
 
   /// SessionCore::flush has work. A host that flushes after every event can ignore this.
   virtual void request_flush() {}

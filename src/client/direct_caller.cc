@@ -16,12 +16,7 @@ Task<Result<ResultBody>> DirectCaller::call(ServerId server, CallBody body, Dura
   const auto [connection, is_new] = send_versions_.try_emplace(server, version);
   if (is_new) {
     transport_.connect(server);
-    append_hello(frame,
-                 {{},
-                  ClientId{draw_id()},
-                  transport_.get_process(),
-                  transport_.get_required_epoch(),
-                  transport_.get_data_directory()},
+    append_hello(frame, {{}, ClientId{draw_id()}, transport_.get_process(), transport_.get_required_epoch()},
                  version);
   } else if (version > connection->second) {
     connection->second = version;

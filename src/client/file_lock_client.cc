@@ -306,18 +306,6 @@ Task<Result<TimePoint>> FileLockClient::run_confirmation(FileLock lock, TimePoin
   }
 }
 
-void FileLockClient::get_fence(const FileLock& lock, const CallOptions& options,
-                               Callback<FileLockFence> callback) {
-  tasks_.spawn(run_call(check_call({.mode = FileLockMode::unlocked}, options),
-                        run_fence_query(lock, get_deadline(options)), std::move(callback)));
-}
-
-Task<Result<FileLockFence>> FileLockClient::run_fence_query(FileLock lock, TimePoint deadline) {
-  Result<TimePoint> end_time = co_await run_confirmation(lock, TimePoint::min(), deadline);
-  if (!end_time) co_return std::unexpected(std::move(end_time.error()));
-  co_return FileLockFence{std::to_underlying(get_lease(lock.inode).get_id()), lock.kind, lock.owner};
-}
-
 Result<LockFence> FileLockClient::get_lock_fence(const FileLock& lock) {
   const LockLease& lease = get_lease(lock.inode);
   if (const auto expiry_time = lease.get_expiry_time(lock); !expiry_time)

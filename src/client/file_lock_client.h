@@ -33,7 +33,6 @@ class FileLockClient {
   /// Yields until when the locks last, which is after `min_time` and after the scheduler's time.
   void confirm_locks(const FileLock& lock, TimePoint min_time, const CallOptions& options,
                      Callback<TimePoint> callback);
-  void get_fence(const FileLock& lock, const CallOptions& options, Callback<FileLockFence> callback);
   [[nodiscard]] Result<LockFence> get_lock_fence(const FileLock& lock);
   /// Appends the fences of the held and the lost locks without FileLock::is_open.
   void append_session_fences(std::vector<LockFence>& fences) const;
@@ -99,7 +98,6 @@ class FileLockClient {
 
   Task<Result<FileLockReport>> run_query(FileLockQuery query, TimePoint deadline);
   Task<Result<TimePoint>> run_confirmation(FileLock lock, TimePoint min_time, TimePoint deadline);
-  Task<Result<FileLockFence>> run_fence_query(FileLock lock, TimePoint deadline);
   Task<Result<void>> run_notice(FileLockReleaseNotice notice, TimePoint deadline);
   /// Returns true after a delay if a call should be repeated, because the holder may be about to unlock.
   Task<bool> wait_for_release(FileLockOutcome outcome, TimePoint first_conflict_time, TimePoint deadline);

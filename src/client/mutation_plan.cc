@@ -15,8 +15,8 @@ std::optional<std::uint32_t> normalize_id(std::optional<std::uint32_t> id) {
 
 MutationPlan make_plan(const Create& create) {
   return {&create.location,
-          CreateOperation{mask_mode(create.mode), create.writer, create.type, create.device_number,
-                          create.file_creation, mask_mode(create.umask), create.source_tag}};
+          CreateOperation{mask_mode(create.mode), create.type, create.device_number, create.file_creation,
+                          mask_mode(create.umask), create.source_tag}};
 }
 MutationPlan make_plan(const Mkdir& mkdir) {
   return {&mkdir.location, MkdirOperation{mask_mode(mkdir.mode), mkdir.fragment_count, mkdir.server_count,
@@ -51,9 +51,7 @@ MutationPlan make_plan(const Chown& chown) {
 MutationPlan make_plan(const SetSize& set) {
   return {&set.location, SetSizeOperation{.size = set.size,
                                           .is_open_for_writing = set.is_open_for_writing,
-                                          .is_written = set.is_written,
-                                          .step = set.step,
-                                          .file_lock_fence = set.file_lock_fence}};
+                                          .recovered_mtime_ns = set.recovered_mtime_ns}};
 }
 MutationPlan make_plan(const SetTimes& set) {
   return {&set.location, SetTimesOperation{set.atime, set.mtime}, nullptr, set.follow};

@@ -117,8 +117,6 @@ Task<Result<AnyReply>> Mutator::run_mutation(const AnyRequest& request, Mutation
     co_return make_local_error(Status::invalid_argument,
                                fmt::format("more than {} distinct lock_fences", max_lock_fence_count));
   }
-  if (auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation))
-    set_size->fingerprint = context_.get_transport().get_fingerprint();
   std::optional<InodePair> stale_inodes;
   for (bool needs_inode = false;;) {
     if (!mutation.is_resent) {

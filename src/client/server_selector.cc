@@ -144,8 +144,7 @@ void ServerSelector::start_attempt() {
   append_hello(frame, {{},
                        context_.get_client_id(),
                        context_.get_transport().get_process(),
-                       context_.get_transport().get_required_epoch(),
-                       context_.get_transport().get_data_directory()});
+                       context_.get_transport().get_required_epoch()});
   append_message(frame, RenewLease{context_.get_time()});
   context_.get_transport().connect(server);
   context_.get_transport().send(server, frame);

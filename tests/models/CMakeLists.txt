@@ -114,12 +114,6 @@ add_broken_variants(lock_fence no_change_after_takeover SKIP_FENCE IGNORE_PIN FO
 add_broken_variants(lock_fence loss_needs_conflict END_WITHOUT_CONFLICT)
 add_broken_variants(lock_fence released_fence_is_valid REFUSE_ENDED_LEASE)
 
-add_model_test(write_lock verified)
-add_broken_variants(write_lock closed_bytes_stay PUBLISH_WITHOUT_LOCK SHARE_COPY_TARGET TRUST_ANY_COPY)
-add_broken_variants(write_lock discarded_bytes_never_return TRUST_OLD_TAIL SKIP_TRIM KEEP_TAIL_VALID)
-add_broken_variants(write_lock contents_exist
-  REUSE_ABANDONED_GENERATION TRUNCATE_WITHOUT_RECALL SWITCH_TO_SHORT_COPY RECOVER_OUTDATED_LENGTH)
-
 add_model_test(collection verified)
 add_model_test(collection verified PACKS)
 add_broken_variants(collection live_objects_exist

@@ -101,7 +101,7 @@ class RawSession:
 
     def exchange_hello(self):
         process = "host", 1, "user", "program"
-        self.send_frame(encode_fields(HELLO_INDEX, self.user.protocol_version, self.client_id, *process, 0, 0, 0))
+        self.send_frame(encode_fields(HELLO_INDEX, self.user.protocol_version, self.client_id, *process, 0, 0))
         frame = self.receive_frame()
         if frame[0] == REJECTION_INDEX:
             self.user.raise_protocol_error(f"the server refused Hello: {frame}")

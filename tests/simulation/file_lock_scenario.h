@@ -56,23 +56,6 @@ class FileLockScenario : public testing::Test {
       locks.confirm_locks({inode_}, TimePoint::min(), {}, callback);
     }));
   }
-  FileLockFence get_fence(std::size_t client_index) {
-    FileLockFence fence;
-    const PendingStatus status = start_call(client_index, [&](auto& locks, const auto& callback) {
-      locks.get_fence({inode_}, {}, [&fence, callback](Result<FileLockFence> result) {
-        fence = result.value_or(fence);
-        callback(result);
-      });
-    });
-    EXPECT_EQ(wait_for_status(status), Status::ok);
-    return fence;
-  }
-  /// Another session sends it, as on a mount.
-  Status truncate_file(const FileLockFence& fence, std::uint64_t size, write_lock::Step step = {}) {
-    const SetSize request{.location = inode_, .size = size, .step = step, .file_lock_fence = fence};
-    const auto result = cluster_.execute(cluster_.clients[4], request).result;
-    return result ? Status::ok : result.error().status;
-  }
   void cancel_wait(std::size_t client_index, std::uint64_t call_id) {
     start_call(client_index,
                [call_id](auto& locks, const auto& /*callback*/) { locks.cancel_wait(call_id); });

@@ -165,30 +165,6 @@ TEST_F(FileLockScenario, CancelledAndDeadWaitersLeaveTheQueue) {
   EXPECT_EQ(wait_for_status(waiter, 1300ms), Status::ok);
 }
 
-// The reproduction ftruncate_applies_after_lost_lock.
-TEST_F(FileLockScenario, AFencedTruncationAppliesOnlyWhileItsLockIsHeld) {
-  ASSERT_EQ(try_lock(0, {}), Status::ok);
-  const FileLockFence fence = get_fence(0);
-  restart_servers(1s);
-  EXPECT_EQ(truncate_file(fence, 1), Status::ok);
-
-  cluster_.clients[0].pause(12s);
-  ASSERT_EQ(wait_for_status(start_lock(1, {}), 20s), Status::ok);
-  EXPECT_EQ(truncate_file(fence, 2), Status::no_locks);
-  EXPECT_EQ(truncate_file(fence, 2, write_lock::Acquire{WriterId{1}, true}), Status::no_locks);
-  ASSERT_EQ(try_lock(1, {.mode = unlocked}), Status::ok);
-  ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::lock_lost);
-  ASSERT_EQ(try_lock(0, {}), Status::ok);
-  EXPECT_EQ(truncate_file(fence, 3), Status::no_locks);
-
-  const FileLockFence next_fence = get_fence(0);
-  ASSERT_EQ(try_lock(0, {.kind = FileLockKind::flock}), Status::ok);
-  ASSERT_EQ(try_lock(0, {.mode = unlocked}), Status::ok);
-  EXPECT_EQ(truncate_file(next_fence, 4), Status::no_locks);
-  const auto status = cluster_.execute(cluster_.clients[4], Stat{inode_}).result;
-  EXPECT_EQ(std::get<StatReply>(status.value()).attributes.size->size, 1);
-}
-
 // The reproduction restarted_lock_wait_starves.
 TEST_F(FileLockScenario, ARepeatedWaitKeepsItsPositionOnlyDirectlyAfterItsCancellation) {
   ASSERT_EQ(try_lock(0, {}), Status::ok);

@@ -67,8 +67,7 @@ bool is_pending(const Attributes& attributes) {
 
 /// Returns whether `existing` was imported into a cluster without a content store, and not written since.
 bool is_imported_without_store(const Attributes& existing) {
-  return existing.type == FileType::file && existing.size->content == ContentState{} &&
-         existing.size->written_size != 0;
+  return existing.type == FileType::file && existing.size->written_size != 0;
 }
 
 class Importer {

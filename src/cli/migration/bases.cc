@@ -82,7 +82,7 @@ Task<OrError<>> visit_files(Cut& cut, std::function<OrError<>(InodeId, const Ino
 /// Returns whether the content file had writes that were not published.
 OrError<bool> publish_tail(Client& client, const fs::path& path, InodeId inode, const InodeRow& row) {
   const ContentState& content = row.content;
-  if (!content.is_tail_valid || (content.writer == WriterId{} && !content.is_abandoned)) return false;
+  if (!content.is_tail_valid || !content.has_dead_writer()) return false;
   const auto metadata = read_metadata(path);
   if (!metadata) return std::unexpected(metadata.error());
   if (!*metadata) return false;
@@ -93,9 +93,8 @@ OrError<bool> publish_tail(Client& client, const fs::path& path, InodeId inode, 
   const Descriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC)};
   if (!file.is_open() || ::fsync(file.get()) != 0) return make_file_failure("sync", path);
   if (const OrError<> synced = sync_parent_directory(path); !synced) return std::unexpected(synced.error());
-  const write_lock::RecoverSize step{content.writer, content.generation, row.size.ctime_ns, mtime_ns};
-  const auto result =
-      client.call(SetSize{.location = inode, .size = length, .is_open_for_writing = true, .step = step});
+  const auto result = client.call(SetSize{
+      .location = inode, .size = length, .is_open_for_writing = true, .recovered_mtime_ns = mtime_ns});
   if (result || result.error().status == Status::stale) return result.has_value();
   return make_failure("cannot publish the last writes of inode {}: {}; repeat the command",
                       std::to_underlying(inode), get_status_name(result.error().status));

@@ -48,12 +48,6 @@ class Cluster::Runtime {
   /// Applies to all later connections. See Hello::required_epoch.
   void require_epoch(NamespaceEpoch epoch) { required_epoch_ = epoch; }
   [[nodiscard]] NamespaceEpoch get_required_epoch() const { return required_epoch_; }
-  /// Applies to all later connections. See Hello::data_directory.
-  void set_data_directory(DataDirectoryId directory) { data_directory_ = directory; }
-  [[nodiscard]] DataDirectoryId get_data_directory() const { return data_directory_; }
-  /// Applies to all later calls. See SetSizeOperation::fingerprint.
-  void set_fingerprint(DirectoryFingerprint fingerprint) { fingerprint_ = fingerprint; }
-  [[nodiscard]] DirectoryFingerprint get_fingerprint() const { return fingerprint_; }
 
   /// Runs on the thread of `loop`.
   [[nodiscard]] Connection connect(EventLoop& loop, ServerId server, ConnectionCallbacks callbacks) const;
@@ -67,8 +61,6 @@ class Cluster::Runtime {
   Principal principal_ = tls_.get_principal();
   std::shared_ptr<client::HandleSignatures> handle_signatures_ = std::make_shared<client::HandleSignatures>();
   std::atomic<NamespaceEpoch> required_epoch_;
-  std::atomic<DataDirectoryId> data_directory_;
-  std::atomic<DirectoryFingerprint> fingerprint_;
   std::atomic<std::uint32_t> next_thread_ = 0;
   std::atomic<std::uint32_t> next_server_;
   std::vector<std::unique_ptr<client::IoThread>> threads_;

@@ -15,8 +15,6 @@ class DirectConnections final : private ClientTransport {
   explicit DirectConnections(const Cluster& cluster);
 
   [[nodiscard]] DirectCaller& get_caller() { return caller_; }
-  /// Makes later connections part of this process in reports and evictions.
-  void identify_process() { process_ = runtime_->get_process(); }
 
   /// Runs the loop until `task` has ended.
   template <class Value>
@@ -38,15 +36,12 @@ class DirectConnections final : private ClientTransport {
   void connect(ServerId server) override;
   void send(ServerId server, std::string_view frame) override { connections_.at(server).send(frame); }
   void close(ServerId server) override { connections_.erase(server); }
-  [[nodiscard]] ClientProcess get_process() const override { return process_; }
   [[nodiscard]] NamespaceEpoch get_required_epoch() const override { return runtime_->get_required_epoch(); }
-  [[nodiscard]] DataDirectoryId get_data_directory() const override { return runtime_->get_data_directory(); }
   std::uint32_t learn_addresses(const std::vector<std::string>& addresses) override {
     return runtime_->learn_addresses(addresses);
   }
 
   std::shared_ptr<Cluster::Runtime> runtime_;
-  ClientProcess process_;
   EventLoop loop_;
   DirectCaller caller_;
   std::map<ServerId, Connection> connections_;

@@ -108,14 +108,6 @@ void FileLocks::get_lock_fence_async(const FileLock& lock, Callback<LockFence> c
             });
 }
 
-void FileLocks::get_fence_async(const FileLock& lock, const CallOptions& options,
-                                Callback<FileLockFence> callback) const {
-  post_call(*session_, options, std::move(callback),
-            [lock](auto& locks, const auto& effective, auto on_result) {
-              locks.get_fence(lock, effective, std::move(on_result));
-            });
-}
-
 Result<FileLockReport> FileLocks::list_locks(InodeId inode, const CallOptions& options) const {
   return client::wait_for_result<FileLockReport>([&](auto callback) {
     post_query(*session_, {inode, FileLockMode::unlocked}, options, std::move(callback));

@@ -63,8 +63,6 @@ class Client::Session final : private ClientTransport {
   }
   [[nodiscard]] ClientProcess get_process() const override { return runtime_->get_process(); }
   [[nodiscard]] NamespaceEpoch get_required_epoch() const override { return runtime_->get_required_epoch(); }
-  [[nodiscard]] DataDirectoryId get_data_directory() const override { return runtime_->get_data_directory(); }
-  [[nodiscard]] DirectoryFingerprint get_fingerprint() const override { return runtime_->get_fingerprint(); }
   void request_flush() override { thread_.request_flush(*core_); }
   void receive_frame(ServerId server, std::string_view frame);
   void handle_close(ServerId server, const CloseReason& reason);

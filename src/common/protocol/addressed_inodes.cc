@@ -9,11 +9,6 @@ AddressedInodes list_inodes(const Mutation& mutation) {
   if (mutation.target.name.empty()) {
     // A client must be able to release its lock on an inode that it can no longer reach.
     if (std::holds_alternative<UnlockOperation>(mutation.operation)) return {};
-    // The same holds for a mount's write lock, whose bytes are already in the data directory.
-    const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
-    if (set_size != nullptr && set_size->has_content_access &&
-        std::holds_alternative<write_lock::Publish>(set_size->step))
-      return {};
     // A write lease is the permission for its publications and its release.
     const auto* content = std::get_if<ContentOperation>(&mutation.operation);
     if (content != nullptr && is_holder_step(content->step)) return {};

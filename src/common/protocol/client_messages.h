@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "common/base/clock.h"
-#include "common/protocol/content_calls.h"
 #include "common/protocol/degradation.h"
 #include "common/protocol/file_calls.h"
 #include "common/protocol/file_lock_calls.h"
 #include "common/protocol/grant_key.h"
+#include "common/protocol/identity_call.h"
 #include "common/protocol/inspection_calls.h"
 #include "common/protocol/membership.h"
 #include "common/protocol/mutation.h"
@@ -26,20 +26,13 @@ namespace fieldlock {
 /// Servers keep this much of each string of a ClientProcess.
 inline constexpr std::size_t max_process_text_bytes = 64;
 
-/// Replaces the id of the data directory in a reply, except for an admin or a client whose Hello had that id.
-/// Real ids are odd.
-inline constexpr DataDirectoryId hidden_data_directory{2};
-
 /// The first message of a connection. It never changes, nor do Welcome and ConnectionLimitNotice.
 struct Hello {
   std::uint32_t version = 0;  ///< Of the client's messages, until SelectVersion.
   ClientId client{};
   ClientProcess process;
   NamespaceEpoch required_epoch{};  ///< Unless it is zero, no call runs in another epoch.
-  /// The id in the data directory's identity.toml, or zero. It proves that the client can access all
-  /// contents.
-  DataDirectoryId data_directory{};
-  std::uint32_t max_version = 0;  ///< The client's latest version, if that is later than `version`.
+  std::uint32_t max_version = 0;    ///< The client's latest version, if that is later than `version`.
 };
 
 /// The client's following messages have `version`, which is at most that of Welcome.
@@ -200,10 +193,10 @@ struct MaintenanceResult {
 
 using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, StatusCall,
                               DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall,
-                              ContentCall, FileCall, DemoteCall>;
+                              IdentityCall, FileCall, DemoteCall>;
 using ResultBody =
     std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, FileLockResult,
-                 StatusResult, InspectResult, MaintenanceResult, ContentResult, FileResult>;
+                 StatusResult, InspectResult, MaintenanceResult, IdentityResult, FileResult>;
 
 /// Proves that a server has given a handle to the holder of a certificate. docs/design/handles.md has the
 /// rules.

@@ -1,6 +1,7 @@
 #pragma once
 
-// What the servers store about the mounts' data directory.
+// The identity of a namespace, and what the servers of release 0.4.1 and earlier have stored about the
+// mounts' data directory.
 
 #include <compare>
 #include <cstdint>
@@ -58,6 +59,44 @@ struct NamespaceIdentity {
   bool operator==(const NamespaceIdentity&) const = default;
 };
 
+/// Identified one acquisition of a file's write lock. Zero means none.
+enum class WriterId : std::uint64_t {};
+
+/// Where the data directory has the contents of a regular file.
+struct ContentState {
+  /// Selects the content file, which must exist if SizeGroup::written_size is not 0.
+  std::uint64_t generation = 0;
+  /// The generations above `generation`, up to this one, were reserved for copies.
+  std::uint64_t last_generation = 0;
+  WriterId writer{};  ///< A mount that was writing the file when its cluster stopped.
+  std::uint64_t copy_checksum = 0;
+  /// Any bytes that the content file has beyond the written size are unpublished writes, never truncated
+  /// bytes.
+  bool is_tail_valid = false;
+  bool is_abandoned = false;  ///< A writer has died, and may have left such writes.
+  bool is_publication_requested = false;
+  bool is_recalled = false;
+
+  [[nodiscard]] bool has_dead_writer() const { return is_abandoned || writer != WriterId{}; }
+  bool operator==(const ContentState&) const = default;
+};
+
+/// What a freeze needs to publish the writes of a dead mount. It has its default value unless the file has
+/// a writer or an abandoned generation.
+struct RecoveryState {
+  /// The content file's own mtime at the latest acquisition or publication. Any other shows a later write.
+  std::int64_t content_mtime_ns = 0;
+  /// Unless 0, a truncation of the abandoned generation has ended its valid tail at this offset.
+  std::uint64_t tail_end_offset = 0;
+  bool is_mtime_set = false;  ///< Since the generation was abandoned, so its writes do not change the mtime.
+
+  /// Returns how many of the first `length` bytes of the content file precede `tail_end_offset`.
+  [[nodiscard]] std::uint64_t limit_length(std::uint64_t length) const {
+    return tail_end_offset != 0 && tail_end_offset < length ? tail_end_offset : length;
+  }
+  bool operator==(const RecoveryState&) const = default;
+};
+
 /// One file of the data directory.
 struct ContentId {
   InodeId inode{};
@@ -66,8 +105,8 @@ struct ContentId {
 };
 
 enum class RemovalCause : std::uint8_t {
-  unlinked,    ///< The inode is gone. The file is deleted after its retention.
-  superseded,  ///< The inode has a later generation. The file is deleted at once.
+  unlinked,    ///< The inode is gone.
+  superseded,  ///< The inode has a later generation.
   truncated,   ///< Only the file's bytes beyond the written size are freed.
   last = truncated,
 };
@@ -78,7 +117,7 @@ struct RemovalRow {
   bool operator==(const RemovalRow&) const = default;
 };
 
-/// The size group of a file at its removal. Mounts that still use the file continue with it.
+/// The size group of a file at its removal. Nothing reads it.
 struct FinalSize {
   std::uint64_t size = 0;
   std::uint64_t written_size = 0;
@@ -87,12 +126,6 @@ struct FinalSize {
   bool is_tail_valid = false;
   RecoveryState recovery;
   bool operator==(const FinalSize&) const = default;
-};
-
-/// The xattrs of a file at its removal, and the ownership that protects them.
-struct FinalXattrs {
-  OwnershipGroup ownership;
-  std::vector<Xattr> xattrs;
 };
 
 }  // namespace fieldlock

@@ -36,8 +36,7 @@ struct FileAccess {
   bool is_open = false;
   // The session server sets these.
   OpenFileScope open_file_scope = OpenFileScope::all_files;
-  bool is_reachable = true;         ///< The certificate may search the file's ancestors.
-  bool has_content_access = false;  ///< The sender can access the data directory.
+  bool is_reachable = true;  ///< The certificate may search the file's ancestors.
 };
 
 /// Replaces all ranges of one owner, or changes nothing.

@@ -76,7 +76,7 @@ enum class LockIntent : std::uint8_t {
   hold_exclusive,  ///< All explicit locks of other clients.
   write,           ///< Those, and all grants.
   write_retained,  ///< The same, but cached values stay usable while clients are recalled.
-  recall_writer,   ///< The same as for `write`, and the holder of the file's write lock.
+  recall_writer,   ///< The same as for `write`, and the holder of the file's write lease.
   last = recall_writer,
 };
 

@@ -15,7 +15,6 @@
 #include "fieldlock/file_lock_types.h"
 #include "fieldlock/status.h"
 #include "fieldlock/types.h"
-#include "fieldlock/write_lock.h"
 
 namespace fieldlock {
 
@@ -30,7 +29,6 @@ struct Target {
 
 struct CreateOperation {
   std::uint16_t mode = 0;
-  WriterId writer{};
   FileType type = FileType::file;
   std::uint64_t device_number = 0;
   FileCreation file_creation = FileCreation::plain;
@@ -98,13 +96,7 @@ struct SetSizeOperation {
   std::uint64_t size = 0;
   bool is_open_for_writing = false;
   OpenFileScope open_file_scope = OpenFileScope::all_files;  ///< Set by the session server.
-  bool is_written = false;
-  write_lock::Step step;
-  std::optional<FileLockFence> file_lock_fence;
-  /// Set by the session server. The sender can access the data directory, so every file with contents is in
-  /// scope.
-  bool has_content_access = false;
-  DirectoryFingerprint fingerprint{};  ///< Of the sender's data directory, if it uses one.
+  std::optional<std::int64_t> recovered_mtime_ns;
 };
 struct SetTimesOperation {
   TimeUpdate atime;

@@ -8,10 +8,10 @@
 #include "common/base/one_of.h"
 #include "common/base/principal.h"
 #include "common/protocol/collection_calls.h"
-#include "common/protocol/content_calls.h"
 #include "common/protocol/file_calls.h"
 #include "common/protocol/file_lock_calls.h"
 #include "common/protocol/gather_messages.h"
+#include "common/protocol/identity_call.h"
 #include "common/protocol/mutation.h"
 #include "common/protocol/result_messages.h"
 #include "common/protocol/rollup_messages.h"
@@ -84,7 +84,7 @@ using ShardRequestBody =
     std::variant<ShardRead, ShardMutation, ShardList, ShardTotals, ShardLayout, RecallRequest, AcquireRequest,
                  PrepareRequest, FinishRequest, DecisionRequest, MergeRequest, ContributionReport,
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
-                 ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, ContentCall, FileLockCall,
+                 ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, IdentityCall, FileLockCall,
                  ResolveRequest, DelegatedRename, ValidateRequest, ContributionChangesRead, FileCall,
                  CollectionCall, HandleKeyRead, ShardWatch>;
 
@@ -119,7 +119,7 @@ struct ReadDropped {};
 using ShardReplyBody =
     std::variant<NotLeader, WrongShard, ShardReadResult, MutationResult, ListPage, TotalsResult,
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome,
-                 ContributionReply, ShardAttributesResult, ResultLookupReply, RollupResult, ContentResult,
+                 ContributionReply, ShardAttributesResult, ResultLookupReply, RollupResult, IdentityResult,
                  FileLockResult, DelegationResult, ReadDropped, ContributionChanges, FileResult,
                  CollectionResult, HandleKey, MutationWithRead>;
 

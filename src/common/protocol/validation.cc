@@ -124,8 +124,7 @@ Status validate_operation(const Operation& operation) {
             // Linux has 32-bit device numbers.
             return require(create.type <= FileType::last && create.type != FileType::directory &&
                            create.type != FileType::symlink &&
-                           (create.type == FileType::file ||
-                            (create.writer == WriterId{} && create.file_creation == FileCreation::plain)) &&
+                           (create.type == FileType::file || create.file_creation == FileCreation::plain) &&
                            create.file_creation <= FileCreation::last &&
                            std::in_range<std::uint32_t>(create.device_number));
           },

@@ -1,7 +1,5 @@
 #include "mount/operations/orphan.h"
 
-#include <algorithm>
-
 #include "common/base/clock.h"
 #include "common/base/overloaded.h"
 #include "common/protocol/attribute_rules.h"
@@ -17,7 +15,6 @@ Status change_size(Attributes& attributes, const SetSize& request, const Credent
     return Status::access_denied;
   if (!is_root(credentials)) ownership.mode = clear_privilege_bits(credentials, ownership);
   attributes.size->size = request.size;
-  attributes.size->written_size = std::min(attributes.size->written_size, request.size);
   attributes.size->mtime_ns = read_wall_time_ns();
   return Status::ok;
 }

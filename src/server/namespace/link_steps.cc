@@ -80,19 +80,11 @@ void remove_generations(Workspace& workspace, InodeId inode, const ContentState&
 
 void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row) {
   workspace.erase(make_key(RowKind::inode, inode));
-  // Also an empty list, because a mount may know earlier xattrs.
-  if (row.may_have_contents() && row.xattr != XattrGroup{}) {
-    workspace.put(make_key(RowKind::final_xattrs, inode),
-                  FinalXattrs{row.ownership, workspace.read_xattrs(inode, row)});
-  }
   if (row.xattr.xattr_count != 0) workspace.erase(make_key(RowKind::xattrs, inode));
   if (row.has_explicit_locks) workspace.erase(make_key(RowKind::explicit_locks, inode));
   if (!row.may_have_contents()) return;
   const ContentState& content = row.content;
   remove_generations(workspace, inode, content, content.last_generation + 1, RemovalCause::unlinked);
-  workspace.add_removal({inode, content.generation}, {RemovalCause::unlinked},
-                        FinalSize{row.size.size, row.size.written_size, row.size.mtime_ns, content.generation,
-                                  content.is_tail_valid, row.recovery});
 }
 
 void add_bytes(Workspace& workspace, InodeId directory, InodeId inode, std::int64_t byte_count) {

@@ -50,8 +50,7 @@ void InodeRow::restore_from_encoded_form() { reflect_times(*this); }
 
 Attributes InodeRow::select(InodeId inode, Groups groups) const {
   Attributes attributes{.inode = inode, .type = type};
-  SizeGroup size_group{size.size,         size.mtime_ns, size.atime_ns, size.ctime_ns,
-                       size.written_size, content,       recovery};
+  SizeGroup size_group{size.size, size.mtime_ns, size.atime_ns, size.ctime_ns, size.written_size};
   if (map_state.empty()) {
     size_group.summary.allocated_bytes = size.written_size;
   } else if (has_any(groups, Groups::size)) {

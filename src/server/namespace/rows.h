@@ -24,11 +24,11 @@ enum class RowKind : std::uint8_t {
   inode = 'I',      ///< inode: InodeRow
   link = 'L',       ///< inode, link id: LinkRow
   /// root: NamespaceIdentity; root, 'f': DirectoryFingerprint; root, 't': DirectoryToken; root, 's', on any
-  /// shard: the DirectoryFingerprint of a ShardFence
+  /// shard: unused since format 5
   identity = 'N',
   object = 'O',          ///< ObjectKey: ObjectRow
   removal = 'R',         ///< inode, generation: StoredRemoval
-  final_xattrs = 'S',    ///< inode: FinalXattrs; present only while a removal record has the final size
+  final_xattrs = 'S',    ///< inode: unused since format 5, and erased with its removal record
   pending_work = 'W',    ///< See WorkKind.
   explicit_locks = 'X',  ///< inode: std::vector<ExplicitHold>
   layout = 'Y',          ///< directory: Layout
@@ -54,7 +54,7 @@ enum class RowKind : std::uint8_t {
 inline constexpr std::string_view recovered_row_kinds = "abcdefghklmnprstu";
 
 struct InodeRow {
-  /// A SizeGroup without its ContentState and RecoveryState.
+  /// A SizeGroup without its ContentSummary.
   struct Size {
     std::uint64_t size = 0;
     std::int64_t mtime_ns = 0;
@@ -183,7 +183,6 @@ std::string make_link_key(InodeId inode, std::uint64_t link_id);
 inline std::string make_identity_key() { return make_key(RowKind::identity, root_inode); }
 inline std::string make_fingerprint_key() { return make_identity_key() + 'f'; }
 inline std::string make_token_key() { return make_identity_key() + 't'; }
-inline std::string make_shard_fence_key() { return make_identity_key() + 's'; }
 std::string make_removal_key(ContentId content);
 std::string make_result_key(ClientId client, std::optional<std::uint64_t> slot);
 /// `name_hash` may be name_hash_end, for the end of a range.

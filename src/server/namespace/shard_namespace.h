@@ -12,7 +12,6 @@
 #include "common/protocol/cluster_map.h"
 #include "server/locking/lock_table.h"
 #include "server/locking/move_suspensions.h"
-#include "server/locking/writer_recalls.h"
 #include "server/namespace/name_hash_cache.h"
 #include "server/namespace/name_watches.h"
 #include "server/namespace/placement_options.h"
@@ -121,7 +120,6 @@ struct ShardNamespace {
   ResultTable results{state, result_options};
   ResultSources result_sources{shard, state, results, result_options};
   NumberAllocator numbers{state};
-  WriterRecalls writer_recalls;
   MoveSuspensions move_suspensions;
   NameWatches name_watches;
   /// By client and sequence.
@@ -146,8 +144,6 @@ struct ShardNamespace {
   std::function<bool(InodeId, std::uint64_t)> is_lease_recall_expired =
       [](InodeId /*inode*/, std::uint64_t /*generation*/) { return false; };
   std::function<void(InodeId)> on_size_written = [](InodeId /*inode*/) {};
-  /// False only if the shard has no removal record.
-  bool may_have_removals = true;
   /// Runs in the middle of a change, so it must not write to the state.
   std::function<void(const PartChange&)> on_part_changed;
   std::uint64_t part_change_count = 0;  ///< The commits of workspaces that changed a part.
@@ -162,8 +158,6 @@ struct ShardNamespace {
   /// Precedes the commit of `workspace`, which applies `share`.
   std::function<void(Workspace& workspace, const CrossShardShare& share)> on_cross_shard_steps =
       [](Workspace& /*workspace*/, const CrossShardShare& /*share*/) {};
-  /// Returns whether the owner of the fence holds a file lock on the inode, as of the latest change.
-  std::function<bool(InodeId, const FileLockFence&)> holds_file_lock;
   /// Takes a LockFence::lease of this shard, and answers as of the latest change.
   std::function<bool(std::uint64_t)> has_lost_file_locks;
   /// Returns whether a hold on the inode keeps every waiter for the groups waiting, and no writer has

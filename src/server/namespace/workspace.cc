@@ -78,7 +78,6 @@ void Workspace::commit() {
     ++space_->part_change_count;
     if (!is_cross_shard_) space_->on_local_part_changes(part_changes_);
   }
-  if (has_removal_) space_->may_have_removals = true;
   for (const AddResultSourcesStep& step : result_sources_) space_->result_sources.add_sources(step);
   for (const RecordResultStep& step : results_) {
     const Mutation mutation{.client = step.client,

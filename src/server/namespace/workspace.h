@@ -55,11 +55,9 @@ class Workspace : public RowBatch {
   /// Drops the holds without groups, and stores the rest with `row`.
   void put_holds(InodeId inode, InodeRow row, std::vector<ExplicitHold> holds);
 
-  /// Journals that a mount must free `content`. It replaces an earlier record of `content`.
-  void add_removal(ContentId content, const RemovalRow& row,
-                   const std::optional<FinalSize>& final_size = {}) {
-    put(make_removal_key(content), StoredRemoval{row, final_size});
-    has_removal_ = true;
+  /// Journals that the collector must delete `content`. It replaces an earlier record of `content`.
+  void add_removal(ContentId content, const RemovalRow& row) {
+    put(make_removal_key(content), StoredRemoval{row});
   }
 
   /// Puts a row of pending work. The commit reports it to ShardNamespace::pending_work_observers.
@@ -84,7 +82,6 @@ class Workspace : public RowBatch {
   std::vector<RecordResultStep> results_;
   std::vector<Inconsistency> skipped_steps_;
   std::vector<std::string> pending_work_keys_;
-  bool has_removal_ = false;
   bool is_cross_shard_ = false;
 };
 

@@ -85,30 +85,7 @@ bool is_call_permitted(const Principal& principal, const CallBody& body) {
   if (principal.role == Role::admin) return true;
   if (const auto* call = std::get_if<FileCall>(&body))
     return !std::holds_alternative<ObjectSigning>(call->request);
-  if (const auto* call = std::get_if<ContentCall>(&body)) {
-    const auto* binding = std::get_if<DirectoryBinding>(&call->request);
-    if (binding != nullptr && binding->should_replace_fingerprint) return false;
-    if (std::holds_alternative<ShardFence>(call->request)) return false;
-    if (std::holds_alternative<TokenReplacement>(call->request) && principal.role == Role::single_user)
-      return false;
-  }
-  return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, ContentCall, FileCall>(
-      body);
-}
-
-bool is_content_call_permitted(Role role, bool has_content_access, const ContentCall& call) {
-  return role == Role::admin || has_content_access || std::holds_alternative<IdentityRead>(call.request) ||
-         (role == Role::compute_node && std::holds_alternative<DirectoryBinding>(call.request));
-}
-
-void set_content_access(bool has_content_access, CallBody& body) {
-  auto* mutation = std::get_if<Mutation>(&body);
-  if (auto* set_size = mutation != nullptr ? std::get_if<SetSizeOperation>(&mutation->operation) : nullptr)
-    set_size->has_content_access = has_content_access;
-  if (auto* lock_call = std::get_if<FileLockCall>(&body)) {
-    for (const auto& [inode, access] : list_file_accesses(*lock_call))
-      access->has_content_access = has_content_access;
-  }
+  return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall>(body);
 }
 
 ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {

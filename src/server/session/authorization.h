@@ -12,12 +12,6 @@ namespace fieldlock {
 /// Only the file system's calls are open to every role, so any other call is for admins without being marked.
 [[nodiscard]] bool is_call_permitted(const Principal& principal, const CallBody& body);
 
-/// A session has content access if its Hello had the id of the namespace's data directory.
-[[nodiscard]] bool is_content_call_permitted(Role role, bool has_content_access, const ContentCall& call);
-
-/// Replaces what `body` asserts about its sender's content access.
-void set_content_access(bool has_content_access, CallBody& body);
-
 /// Returns the id under which the shards know the client that calls itself `claimed_client`. It is equal on
 /// all servers, and the holder of another certificate cannot choose a claim that yields it.
 [[nodiscard]] ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client);

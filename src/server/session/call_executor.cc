@@ -22,14 +22,6 @@ bool requires_other_epoch(const Session& session, NamespaceEpoch epoch) {
   return session.required_epoch != NamespaceEpoch{} && session.required_epoch != epoch;
 }
 
-bool is_read_only(const ContentCall& call) {
-  return std::visit(
-      []<class Request>(const Request& /*request*/) {
-        return OneOf<Request, IdentityRead, ContentUsageRead, RemovalRead, FinalXattrsRead>;
-      },
-      call.request);
-}
-
 Mutation* find_resent_mutation(CallBody& body) {
   auto* mutation = std::get_if<Mutation>(&body);
   return mutation != nullptr && mutation->is_resent ? mutation : nullptr;
@@ -60,30 +52,23 @@ ServerId CallExecutor::find_destination(const CallBody& body) {
 }
 
 void CallExecutor::run_call(const Session& session, CallPosition position, CallBody&& body) {
-  const NamespaceIdentity& identity = contents_.get_known_identity();
-  if (requires_other_epoch(session, identity.epoch) ||
-      (session.claimed_data_directory != DataDirectoryId{} && identity.data_directory == DataDirectoryId{}))
+  if (requires_other_epoch(session, known_epoch_))
     return position->scope.spawn(run_after_identity_read(position, std::move(body)));
   authorize_call(session, position, body);
 }
 
 Task<> CallExecutor::run_after_identity_read(CallPosition call, CallBody body) {
-  const NamespaceIdentity identity = co_await contents_.read_identity();
+  const IdentityResult result = co_await router_.call(get_home_shard(root_inode), IdentityCall{});
+  known_epoch_ = result.identity.epoch;
   if (calls_.is_abandoned(*call)) co_return calls_.send_result(call, make_failure(body, Status::retry));
   const Session& session = *sessions_.find(call->connection);
-  if (!requires_other_epoch(session, identity.epoch)) co_return authorize_call(session, call, body);
+  if (!requires_other_epoch(session, known_epoch_)) co_return authorize_call(session, call, body);
   // An earlier copy of a resent mutation may have been applied.
   calls_.send_result(call, find_resent_mutation(body) != nullptr ? MutationResult{MutationOutcome::expired}
                                                                  : make_failure(body, wrong_epoch_status));
 }
 
-bool CallExecutor::has_content_access(const Session& session) const {
-  return session.claimed_data_directory != DataDirectoryId{} &&
-         session.claimed_data_directory == contents_.get_known_identity().data_directory;
-}
-
 void CallExecutor::authorize_call(const Session& session, CallPosition position, CallBody& body) {
-  set_content_access(has_content_access(session), body);
   const Principal& principal = session.principal;
   if (principal.is_unrestricted()) return dispatch_call(session, position, body);
   const AddressedInodes inodes = list_addressed_inodes(body);
@@ -146,7 +131,7 @@ void CallExecutor::dispatch_call(const Session& session, CallPosition position, 
           [&](ListCall& list) { scope.spawn(run_list(position, std::move(list))); },
           [&](TotalsCall& totals) { scope.spawn(run_totals(position, totals.directory)); },
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
-          [&](ContentCall& request) { scope.spawn(run_content_call(session, position, std::move(request))); },
+          [&](IdentityCall& request) { scope.spawn(run_identity_call(position, request)); },
           [&](FileLockCall& request) { scope.spawn(run_file_lock_call(position, std::move(request))); },
           [&](FileCall& request) { scope.spawn(run_file_call(position, std::move(request))); },
           [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call executor"); },
@@ -312,33 +297,12 @@ Task<> CallExecutor::run_file_call(CallPosition call, FileCall request) {
   send_read_reply(call, co_await router_.call(shard, std::move(request)));
 }
 
-Task<> CallExecutor::run_content_call(const Session& session, CallPosition call, ContentCall request) {
-  // `session` can be erased during a suspension.
-  const Principal principal = session.principal;
-  const bool is_admin = principal.role == Role::admin;
-  const DataDirectoryId claimed_directory = session.claimed_data_directory;
-  const bool has_access = has_content_access(session);
-  bool is_permitted = is_content_call_permitted(session.principal.role, has_access, request);
-  if (is_permitted && !is_admin && !has_access && std::holds_alternative<DirectoryBinding>(request.request)) {
-    // The contents of a restored tree are in a directory that only `data-directory bind` may take.
-    const NamespaceIdentity identity = co_await contents_.read_identity();
-    is_permitted = !identity.is_restored || !identity.is_upgraded;
-  }
-  if (!is_permitted) co_return calls_.send_result(call, ContentResult{Status::not_permitted});
-  const bool is_read = is_read_only(request);
-  ContentResult result = co_await contents_.forward_call(std::move(request));
+Task<> CallExecutor::run_identity_call(CallPosition call, IdentityCall request) {
+  const IdentityResult result = co_await router_.call(get_home_shard(root_inode), request);
   // The reply is withheld as that of a read is, but Status::retry would say that nothing has changed.
-  if (!is_read && sessions_.lacks_revocation())
-    co_return calls_.send_result(call, ContentResult{Status::unknown});
-  if (auto* description = std::get_if<NamespaceDescription>(&result.reply);
-      description != nullptr && !is_admin) {
-    DataDirectoryId& directory = description->identity.data_directory;
-    if (directory != DataDirectoryId{} && directory != claimed_directory) directory = hidden_data_directory;
-  }
-  if (auto* xattrs = std::get_if<std::optional<FinalXattrs> >(&result.reply);
-      xattrs != nullptr && !principal.is_unrestricted())
-    hide_xattrs(principal, *xattrs);
-  send_read_reply(call, std::move(result));
+  if (request.epoch != NamespaceEpoch{} && sessions_.lacks_revocation())
+    co_return calls_.send_result(call, IdentityResult{Status::unknown});
+  send_read_reply(call, result);
 }
 
 InodeValue& CallExecutor::grant_value(Session& session, InodeRead& read) {

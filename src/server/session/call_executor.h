@@ -1,7 +1,6 @@
 #pragma once
 
 #include "server/session/active_call_table.h"
-#include "server/session/content_router.h"
 #include "server/session/name_watcher.h"
 #include "server/session/read_runner.h"
 
@@ -33,7 +32,6 @@ class CallExecutor {
 
  private:
   [[nodiscard]] Router::Address get_address(const Target& target) const;
-  [[nodiscard]] bool has_content_access(const Session& session) const;
   Task<> run_after_identity_read(CallPosition call, CallBody body);
   void authorize_call(const Session& session, CallPosition position, CallBody& body);
   Task<> run_after_key_read(CallPosition call, CallBody body);
@@ -60,7 +58,7 @@ class CallExecutor {
   Task<> run_list(CallPosition call, ListCall list);
   Task<> run_totals(CallPosition call, InodeId directory);
   Task<> run_locate(CallPosition call, InodeId inode);
-  Task<> run_content_call(const Session& session, CallPosition call, ContentCall request);
+  Task<> run_identity_call(CallPosition call, IdentityCall request);
   Task<> run_file_call(CallPosition call, FileCall request);
   Task<> run_file_lock_call(CallPosition call, FileLockCall request);
 
@@ -80,7 +78,9 @@ class CallExecutor {
   CallStarter start_call_;
   NameWatcher watcher_{context_, router_};
   std::uint64_t& chained_call_count_ = context_.counters.get("session.chained_calls");
-  ContentRouter contents_{router_};
+  /// Of the latest read. It ends only when the servers lose their data, or at a restore into an unused
+  /// cluster.
+  NamespaceEpoch known_epoch_{};
 };
 
 }  // namespace fieldlock

@@ -6,7 +6,6 @@
 #include "common/base/overloaded.h"
 #include "common/protocol/validation.h"
 #include "fieldlock/limits.h"
-#include "server/session/content_router.h"
 #include "server/session/file_call_checks.h"
 #include "server/session/file_lock_checks.h"
 
@@ -87,9 +86,7 @@ struct CallValidator {
     return is_valid_file_call(call) ? validate_inode(get_addressed_inode(call)) : Status::invalid_argument;
   }
 
-  Status operator()(const ContentCall& call) const {
-    return is_valid_content_call(call, cluster_map) ? Status::ok : Status::invalid_argument;
-  }
+  Status operator()(const IdentityCall& /*call*/) const { return Status::ok; }
 
   Status operator()(const DeclareLostCall& call) const {
     const auto exists = [&](ServerId server) {
@@ -117,7 +114,7 @@ ResultBody make_failure(const CallBody& body, Status status) {
                         [&](const TotalsCall& /*call*/) -> ResultBody { return TotalsResult{status}; },
                         [&](const LocateCall& /*call*/) -> ResultBody { return LocateResult{status}; },
                         [&](const FileLockCall& /*call*/) -> ResultBody { return FileLockResult{status}; },
-                        [&](const ContentCall& /*call*/) -> ResultBody { return ContentResult{status}; },
+                        [&](const IdentityCall& /*call*/) -> ResultBody { return IdentityResult{status}; },
                         [&](const FileCall& /*call*/) -> ResultBody { return FileResult{status}; },
                         [](const auto& /*call*/) -> ResultBody {
                           abort_with_message("the result of an administrative call has no status");

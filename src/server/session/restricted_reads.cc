@@ -54,16 +54,6 @@ Task<Status> check_ancestors(Reader& reader, const Principal& principal, InodeId
 
 }  // namespace
 
-void hide_xattrs(const Principal& principal, std::optional<FinalXattrs>& final_xattrs) {
-  if (!final_xattrs) return;
-  std::erase_if(final_xattrs->xattrs,
-                [&](const Xattr& xattr) { return !is_xattr_listed(principal.user, xattr.name); });
-  const auto is_readable = [&](const Xattr& xattr) {
-    return can_read_xattr(principal, FileType::file, final_xattrs->ownership, xattr.name);
-  };
-  if (!std::ranges::all_of(final_xattrs->xattrs, is_readable)) final_xattrs.reset();
-}
-
 void hide_xattrs(const Principal& principal, InodeRead& read) {
   const Attributes& attributes = read.value.attributes;
   if (!attributes.ownership) return;

@@ -12,10 +12,6 @@ namespace fieldlock {
 /// Empties the xattr values of `read` that no credentials of `principal` may read. `read` has the ownership.
 void hide_xattrs(const Principal& principal, InodeRead& read);
 
-/// Removes the names that `principal` may not list, and discards `final_xattrs` if it may not read the
-/// others.
-void hide_xattrs(const Principal& principal, std::optional<FinalXattrs>& final_xattrs);
-
 // Inode numbers can be guessed, so a handle does not prove that a lookup succeeded. `handles` are the
 // verified signatures of a call of the restricted `principal`.
 

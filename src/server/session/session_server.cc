@@ -148,7 +148,6 @@ class SessionServer::Components {
     session.send_version = *version;
     session.claimed_client = hello.client;
     session.required_epoch = hello.required_epoch;
-    session.claimed_data_directory = hello.data_directory;
     session.client = bind_client_id(session.principal.serial, hello.client);
     if (auto refusal = inspector_.register_client(session, hello.process))
       return reject(session, std::move(*refusal), RejectionCause::evicted);

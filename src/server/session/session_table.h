@@ -26,7 +26,6 @@ struct Session : LeasedClient {
   std::uint32_t max_version = first_negotiated_version;   ///< The client's latest.
   ClientProcess process;
   NamespaceEpoch required_epoch{};
-  DataDirectoryId claimed_data_directory{};  ///< From Hello, and not verified.
   TimePoint start_time;
   std::size_t call_count = 0;
   std::uint32_t last_uid = 0;  ///< Also charged for the calls that have no credentials.

@@ -1,4 +1,5 @@
 #include "server/shard/authority.h"
+#include "server/shard/identity_service.h"
 
 #include <fmt/format.h>
 #include <sys/random.h>
@@ -79,7 +80,6 @@ Authority::Authority(const AuthorityEnvironment& environment, ShardId shard, Sha
                  environment.options.max_mutation_count),
       draw_secret_(environment.options.draw_secret != nullptr ? environment.options.draw_secret
                                                               : draw_system_secret),
-      contents_(context_.scheduler, space_, environment.options),
       file_locks_(context_, space_, environment.options.file_locks),
       unanswered_(context_, environment.options.requester_silence_timeout) {
   tasks_.spawn(recover(environment.options.slice_row_count));
@@ -305,8 +305,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
   } else if constexpr (OneOf<Request, CancelRequest>) {
     unanswered_.cancel({requester.peer, request.request_id});
     reply = Completion{};
-  } else if constexpr (OneOf<Request, ContentCall>) {
-    reply = co_await contents_.handle(std::move(request));
+  } else if constexpr (OneOf<Request, IdentityCall>) {
+    reply = co_await handle_identity_call(space_, request);
   } else if constexpr (OneOf<Request, FileCall>) {
     reply = (co_await entry.cancellation.run_interruptibly(files_.handle(requester.peer, std::move(request))))
                 .value_or(FileResult{Status::retry});

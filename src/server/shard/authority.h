@@ -4,7 +4,6 @@
 
 #include "server/locking/issuer/file_lock_service.h"
 #include "server/shard/collection/collection_service.h"
-#include "server/shard/content_service.h"
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
 #include "server/shard/read_service.h"
@@ -107,7 +106,6 @@ class Authority {
   MutationService mutations_;
   std::uint64_t (*draw_secret_)();
   HandleKey handle_key_;  ///< Empty until its first use.
-  ContentService contents_;
   FileLockService file_locks_;
   ShardInspector inspector_{context_, space_, grants_, barrier_, gatherer_};
   bool is_serving_ = false;

@@ -65,9 +65,6 @@ struct AuthorityOptions {
   TransactionOptions transactions;
   /// The contents of a removed inode are deleted when no mount has reported it open for this long.
   Duration content_retention = 45s;
-  std::size_t max_removal_page_size = 1024;
-  /// Removal records whose retention is running. That of further ones starts when these are erased.
-  std::size_t max_timed_removal_count = 262'144;
   /// Returns secret random bits. Null: those of the kernel, which a simulation replaces to stay
   /// deterministic.
   std::uint64_t (*draw_secret)() = nullptr;

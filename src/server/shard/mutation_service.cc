@@ -21,18 +21,11 @@ bool is_success(const MutationResult& result) {
   return result.outcome == MutationOutcome::decided && result.status == Status::ok;
 }
 
-template <class Step>
-bool is_write_lock_step(const Mutation& mutation) {
-  const auto* set_size = std::get_if<SetSizeOperation>(&mutation.operation);
-  return set_size != nullptr && std::holds_alternative<Step>(set_size->step);
-}
-
 /// Such a mutation has capacity of its own, because those that wait for its lock may have reached the limit.
 bool is_release(const Mutation& mutation) {
   if (const auto* contents = std::get_if<ContentOperation>(&mutation.operation))
     return is_holder_step(contents->step);
-  return std::holds_alternative<UnlockOperation>(mutation.operation) ||
-         is_write_lock_step<write_lock::Publish>(mutation);
+  return std::holds_alternative<UnlockOperation>(mutation.operation);
 }
 
 class PlannableMutation : public Plannable {
@@ -227,17 +220,10 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
   const std::size_t weight = get_mutation_weight(mutation);
   running_weight_ += weight;
   user_weights_[mutation.credentials.uid] += weight;
-  Scheduler& scheduler = environment_.context.scheduler;
-  const TimePoint arrival_time = scheduler.get_time();
   const Publication* publication = find_publication(mutation.operation);
   Task<Execution> task = publication != nullptr ? execute_publication(request, *publication, cancellation)
                                                 : execute(request, cancellation);
   const Execution execution = co_await task;
-  if (is_write_lock_step<write_lock::RequestPublication>(mutation) && execution.result &&
-      is_success(*execution.result)) {
-    environment_.space.writer_recalls.record_publication_request(
-        scheduler, mutation.target.inode, arrival_time, environment_.context.cluster_map.lease_duration);
-  }
   running_weight_ -= weight;
   const auto user_weight = user_weights_.find(mutation.credentials.uid);
   user_weight->second -= weight;

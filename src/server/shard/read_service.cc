@@ -42,9 +42,6 @@ void ReadService::evaluate_inode(Workspace& workspace, InodeId inode, const Sele
   if (!row) return;
   evaluation.is_nameless = row->link.link_count == 0;
   InodeValue& value = evaluation.result.value.emplace(row->select(inode, selection.groups), row->link_target);
-  if (row->content.writer != WriterId{} && value.attributes.size)
-    value.attributes.size->content.is_recalled =
-        space_.writer_recalls.is_recalled(inode, row->content.writer);
   if (selection.with_xattrs && value.attributes.xattr)
     read_selected_xattrs(workspace, selection, max_small_xattr_bytes_, value);
 }

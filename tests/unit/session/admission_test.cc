@@ -267,7 +267,7 @@ TEST(CallWeightTest, CountsTheBytesOfEveryVariablePart) {
 }
 
 TEST(CallWeightTest, CountsListsOfNumbers) {
-  EXPECT_GE(get_call_weight(ContentCall{OpenFileReport{std::vector<InodeId>(4096)}}), 32U);
+  EXPECT_GE(get_call_weight(FileCall{.request = RetentionReport{std::vector<InodeId>(4096)}}), 32U);
   EXPECT_GE(get_call_weight(Mutation{.retained_sequences = std::vector<SequenceRange>(128)}), 3U);
   EXPECT_GE(get_call_weight(Mutation{.lock_fences = std::vector<LockFence>(1024)}), 16U);
   const UnlockOperation unlock{.kept_sequences = std::vector<std::uint64_t>(256)};

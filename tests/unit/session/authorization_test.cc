@@ -4,6 +4,7 @@
 
 #include "common/base/acl_rules.h"
 #include "fieldlock/acl.h"
+#include "server/session/authorization.h"
 #include "server/session/handle_signer.h"
 #include "server/session/restricted_reads.h"
 #include "unit/session/session_fixture.h"
@@ -94,61 +95,10 @@ TEST_F(AuthorizationTest, RejectsAdministrativeCallsOfOtherRoles) {
   EXPECT_EQ(counters.get("test.declared_lost"), 0U);
 }
 
-// As the reproductions content_usage_reveals_size, removal_scan_blocks_deletion and
-// removal_erasure_leaks_contents.
-TEST_F(AuthorizationTest, ContentCallsNeedTheIdOfTheDataDirectory) {
-  const ContentResult identity{.reply = NamespaceDescription{{.data_directory = DataDirectoryId{7}}}};
-  std::uint64_t connection_count = 0;
-  for (const Role role : {Role::single_user, Role::compute_node}) {
-    for (const std::uint64_t claim : {0, 2, 9, 7}) {
-      const ConnectionId connection{++connection_count};
-      server->handle_client_connect(connection, {.role = role, .is_root_squashed = false});
-      send(connection,
-           Hello{
-               .version = protocol_version, .client = ClientId{1}, .data_directory = DataDirectoryId{claim}});
-      start_call(connection, ContentCall{IdentityRead{}});
-      while (!requests.empty()) answer_request(identity);
-      const auto description =
-          std::get<NamespaceDescription>(clients[connection].get_last_result<ContentResult>().reply);
-      EXPECT_EQ(description.identity.data_directory, claim == 7 ? DataDirectoryId{7} : hidden_data_directory);
-      for (const ContentCall& call : std::vector<ContentCall>{{OpenFileReport{{file}}},
-                                                              {ContentUsageRead{{{file}}}},
-                                                              {RemovalScan{}},
-                                                              {RemovalErasure{{{{file}}}}},
-                                                              {RemovalRead{file}}}) {
-        start_call(connection, call);
-        ASSERT_EQ(requests.size(), claim == 7 ? 1 : 0);
-        if (claim == 7) answer_request(ContentResult{});
-        EXPECT_EQ(clients[connection].get_last_result<ContentResult>().status,
-                  claim == 7 ? Status::ok : Status::not_permitted);
-      }
-    }
-  }
-}
-
-TEST_F(AuthorizationTest, OnlyAnAdminBindsARestoredTreeAndNoSingleUserBinds) {
-  connect(client, {Role::single_user});
-  start_call(client, ContentCall{DirectoryBinding{}});
-  EXPECT_EQ(clients[client].get_last_result<ContentResult>().status, Status::not_permitted);
-  connect(other_client, {Role::compute_node});
-  for (const bool is_restored : {false, true}) {
-    start_call(other_client, ContentCall{DirectoryBinding{}});
-    const NamespaceDescription description{{.is_upgraded = is_restored, .is_restored = is_restored}};
-    while (!requests.empty()) answer_request(ContentResult{.reply = description});
-    EXPECT_EQ(clients[other_client].get_last_result<ContentResult>().status,
-              is_restored ? Status::not_permitted : Status::ok);
-  }
-}
-
-TEST_F(AuthorizationTest, ContentAccessCannotBeAsserted) {
-  connect(client, {Role::compute_node});
-  start_signed_call(client, {},
-                    Mutation{.client = ClientId{1},
-                             .sequence = 1,
-                             .target = {file},
-                             .operation = SetSizeOperation{.has_content_access = true}});
-  const Mutation mutation = std::get<ShardMutation>(take_request().message.body).mutation;
-  EXPECT_FALSE(std::get<SetSizeOperation>(mutation.operation).has_content_access);
+TEST_F(AuthorizationTest, OnlyAnAdminReadsOrBindsTheIdentity) {
+  for (const Role role : {Role::single_user, Role::compute_node})
+    EXPECT_FALSE(is_call_permitted({.role = role}, IdentityCall{}));
+  EXPECT_TRUE(is_call_permitted({.role = Role::admin}, IdentityCall{}));
 }
 
 TEST_F(AuthorizationTest, HidesXattrValuesThatTheRoleCannotRead) {
@@ -183,12 +133,12 @@ TEST_F(AuthorizationTest, RevocationClosesASessionAndHonorsItsLease) {
 TEST_F(AuthorizationTest, AnUnknownRevocationGivesRetryOnlyForACallThatChangedNothing) {
   connect(client);
   for (const ServerId server : {ServerId{1}, ServerId{2}}) get_mesh(server).set_revocation_count(1);
-  start_call(client, ContentCall{ShardFence{first_shard, DirectoryFingerprint{1}}});
-  answer_request(ContentResult{});
-  EXPECT_EQ(clients[client].get_last_result<ContentResult>().status, Status::unknown);
-  start_call(client, ContentCall{RemovalRead{file}});
-  answer_request(ContentResult{});
-  EXPECT_EQ(clients[client].get_last_result<ContentResult>().status, Status::retry);
+  start_call(client, IdentityCall{NamespaceEpoch{1}, DataDirectoryId{1}});
+  answer_request(IdentityResult{});
+  EXPECT_EQ(clients[client].get_last_result<IdentityResult>().status, Status::unknown);
+  start_call(client, IdentityCall{});
+  answer_request(IdentityResult{});
+  EXPECT_EQ(clients[client].get_last_result<IdentityResult>().status, Status::retry);
 }
 
 }  // namespace

@@ -224,7 +224,6 @@ void ExplicitLockQueues::notify_waiters(InodeId inode) {
 void ExplicitLockQueues::record_write(ClientId client, InodeId inode, Groups group) {
   for (const ClientId owner : {ClientId{}, client}) release_reservation({inode, owner}, group);
   notify_waiters(inode);
-  if (group == Groups::size) space_.writer_recalls.notify_waiters(inode);
 }
 
 }  // namespace fieldlock

@@ -17,16 +17,11 @@ constexpr Duration confirmation_check_interval = 5ms;
 auto FileLockService::read_permission(LockedFile file, const FileAccess& access) -> Task<Permission> {
   if (!access.is_reachable) co_return std::unexpected(Status::access_denied);
   if (access.is_open && access.open_file_scope == OpenFileScope::all_files) co_return FileLockMode::exclusive;
-  // Tested before the read, because the file can be created during it.
-  const bool is_future = space_.numbers.is_future(get_inode_counter(file.inode));
   Workspace workspace{space_};
   const std::optional<InodeRow> row =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(file.inode); });
   co_await space_.state.wait_until_readable(workspace.get_required_index());
-  // A removed file may still be open on a mount. It has no owner any more, whose permission could be checked.
-  if (!row)
-    co_return access.is_open&& access.has_content_access && !is_future ? Permission{FileLockMode::exclusive}
-                                                                       : std::unexpected(Status::stale);
+  if (!row) co_return std::unexpected(Status::stale);
   if (row->type != FileType::file)
     co_return std::unexpected(row->type == FileType::directory ? Status::is_directory
                                                                : Status::invalid_argument);

@@ -33,20 +33,11 @@ FileLockService::FileLockService(ServerContext context, ShardNamespace& space, c
       options_(options),
       lease_duration_(std::max(options.min_lease_duration,
                                options.min_grant_lease_count * context.cluster_map.lease_duration)) {
-  space_.holds_file_lock = std::bind_front(&FileLockService::holds_lock, this);
   space_.has_lost_file_locks = [this](std::uint64_t lease) { return has_lost_locks(LockLeaseId{lease}); };
 }
 
 bool FileLockService::has_lost_locks(LockLeaseId lease) const {
   return !live_lease_ids_.contains(lease) && lost_leases_.may_be_lost(lease);
-}
-
-bool FileLockService::holds_lock(InodeId inode, const FileLockFence& fence) const {
-  const auto table = tables_.find({inode, fence.kind});
-  return table != tables_.end() &&
-         std::ranges::any_of(table->second.get_holds() | std::views::keys, [&](const FileLockOwner& owner) {
-           return owner.number == fence.owner && leases_.at(owner.client).row.id == LockLeaseId{fence.lease};
-         });
 }
 
 void FileLockService::restore_row(const KeyValue& row) {

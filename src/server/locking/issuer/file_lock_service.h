@@ -73,7 +73,6 @@ class FileLockService {
   Task<FileLockResult> handle_request(ClientId client, FileLockWaitQuery query);
   Task<Permission> read_permission(LockedFile file, const FileAccess& access);
 
-  [[nodiscard]] bool holds_lock(InodeId inode, const FileLockFence& fence) const;
   [[nodiscard]] bool has_lost_locks(LockLeaseId lease) const;
   /// Returns whether `batch` has changes that its lease has yet to apply.
   [[nodiscard]] bool has_new_changes(ClientId client, const FileLockBatch& batch) const;

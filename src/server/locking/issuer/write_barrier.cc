@@ -75,7 +75,7 @@ Task<> WriteBarrier::clear(ClientId client, std::vector<LockRequest> locks, Barr
     }
   }
   for (const GrantKey& key : keys) grants_.record_waiting_writer(key, keys.size());
-  // The leases of grants, explicit locks and the write lock run out together.
+  // The leases of grants, explicit locks and the write lease run out together.
   while (locks_by_inode.size() > 1) {
     auto element = locks_by_inode.extract(locks_by_inode.begin());
     start_wait(element.key(), std::move(element.mapped()));
@@ -98,11 +98,7 @@ Task<std::optional<Future<>>> WriteBarrier::start_writer_recall(InodeId inode) {
   const std::optional<InodeRow> row =
       co_await compute_with_rows(workspace, [&](Workspace& rows) { return rows.read_inode(inode); });
   if (row && !row->map_state.empty()) co_return space_.recall_lease(inode);
-  if (!row || row->content.writer == WriterId{}) co_return std::nullopt;
-  context_.counters.record("recall.writer_awaited");
-  co_return space_.writer_recalls.start_recall(context_.scheduler, inode, row->content.writer,
-                                               add_drift(context_.cluster_map.lease_duration),
-                                               row->content.is_publication_requested);
+  co_return std::nullopt;
 }
 
 void WriteBarrier::record_writes(ClientId client, std::span<const LockRequest> locks,

@@ -48,7 +48,7 @@ class WriteBarrier {
   [[nodiscard]] PlanAdmission& get_admission() { return admission_; }
 
  private:
-  /// Returns the result of WriterRecalls::start_recall, or nothing if `inode` has no writer.
+  /// Returns the result of ShardNamespace::recall_lease, or nothing if `inode` has no extent map.
   Task<std::optional<Future<>>> start_writer_recall(InodeId inode);
 
   ServerContext context_;

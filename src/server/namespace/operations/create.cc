@@ -21,7 +21,7 @@ MapState make_map_state(FileCreation creation, ClientId client) {
 }
 
 Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mode, std::uint16_t umask,
-                      std::uint64_t source_tag, const std::string& link_target, WriterId writer = {},
+                      std::uint64_t source_tag, const std::string& link_target,
                       FileCreation creation = FileCreation::plain) {
   const auto slot =
       creation == FileCreation::nameless ? look_up_directory(planner) : planner.look_up_new_name();
@@ -34,8 +34,6 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
                             planner.make_ownership(*slot, type, mode, umask, source_tag), plan.get_time_ns());
   row.link_target = link_target;
   if (type == FileType::symlink) row.size.size = link_target.size();
-  row.content.writer = writer;
-  row.content.is_tail_valid = writer != WriterId{};
   if (creation != FileCreation::plain)
     set_map_state(row, make_map_state(creation, planner.get_mutation().client));
   if (creation == FileCreation::nameless) {
@@ -52,11 +50,10 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
 
 Status plan_operation(MutationPlanner& planner, const CreateOperation& operation) {
   const bool has_store = planner.get_planner().get_workspace().get_namespace().has_store;
-  if (has_store ? operation.writer != WriterId{} : operation.file_creation != FileCreation::plain)
-    return Status::not_supported;
+  if (!has_store && operation.file_creation != FileCreation::plain) return Status::not_supported;
   return plan_new_inode(planner, operation.type, operation.mode, operation.umask, operation.source_tag,
                         is_device(operation.type) ? std::to_string(operation.device_number) : std::string{},
-                        operation.writer, operation.file_creation);
+                        operation.file_creation);
 }
 
 Status plan_operation(MutationPlanner& planner, const SymlinkOperation& operation) {

@@ -46,9 +46,16 @@ Status plan_operation(MutationPlanner& planner, const FinishImportOperation& ope
     return Status::exists;
   if (attributes.size != 0) {
     if (inode->row.size.size != 0 || inode->row.may_have_contents()) return Status::exists;
-    const Status status =
-        plan_operation(planner, SetSizeOperation{.size = attributes.size, .is_written = true});
-    if (status != Status::ok) return status;
+    Workspace& workspace = planner.get_planner().get_workspace();
+    if (workspace.get_namespace().has_store) return Status::not_supported;
+    if (const Status status = plan_operation(planner, SetSizeOperation{attributes.size});
+        status != Status::ok)
+      return status;
+    // Reads then fail, because no content file has these bytes.
+    inode = planner.resolve_inode();
+    if (!inode) return inode.error();
+    inode->row.size.written_size = attributes.size;
+    workspace.put_inode(inode->id, inode->row);
   }
   Status status = plan_operation(planner, SetTimesOperation{{TimeUpdate::Kind::value, attributes.atime_ns},
                                                             {TimeUpdate::Kind::value, attributes.mtime_ns}});

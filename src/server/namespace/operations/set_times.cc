@@ -1,5 +1,4 @@
 #include "common/protocol/attribute_rules.h"
-#include "server/namespace/content_planning.h"
 #include "server/namespace/lease_planning.h"
 
 namespace fieldlock {
@@ -64,8 +63,8 @@ Status plan_operation(MutationPlanner& planner, const SetTimesOperation& operati
   if (uses_extent_map(planner.get_planner().get_workspace().get_namespace(), row)) {
     lock_mapped_times(planner, *inode, operation.mtime.kind != Kind::keep);
   } else {
-    lock_size_without_writer(planner, *inode);
-    if (row.content.is_abandoned && operation.mtime.kind != Kind::keep) row.recovery.is_mtime_set = true;
+    planner.lock_for_write(inode->id, row.type, Groups::size);
+    if (row.content.has_dead_writer() && operation.mtime.kind != Kind::keep) row.recovery.is_mtime_set = true;
   }
   update_times(row.size, operation, planner.get_planner().get_time_ns());
   planner.get_planner().get_workspace().put_inode(inode->id, row);

@@ -1,4 +1,4 @@
-#include "cli/migration/content_caller.h"
+#include "cli/migration/identity_caller.h"
 
 #include <algorithm>
 #include <thread>
@@ -8,8 +8,8 @@
 
 namespace fieldlock::cli {
 
-Result<NamespaceDescription> send_content_call(const Cluster& cluster, const ContentCall& call,
-                                               Duration timeout) {
+Result<IdentityResult> send_identity_call(const Cluster& cluster, const IdentityCall& call,
+                                          Duration timeout) {
   // An unresponsive server leaves time to try the others.
   constexpr Duration max_attempt_timeout = 5s;
   constexpr Duration retry_delay = 20ms;
@@ -19,8 +19,8 @@ Result<NamespaceDescription> send_content_call(const Cluster& cluster, const Con
     const auto server = static_cast<ServerId>(attempt++ % cluster.get_server_count());
     Result<ResultBody> body = connections.run_task(
         connections.get_caller().call(server, call, std::min(timeout, max_attempt_timeout)));
-    if (const auto* result = body ? std::get_if<ContentResult>(&*body) : nullptr) {
-      if (result->status == Status::ok) return std::get<NamespaceDescription>(result->reply);
+    if (const auto* result = body ? std::get_if<IdentityResult>(&*body) : nullptr) {
+      if (result->status == Status::ok) return *result;
       body = client::make_error(result->status,
                                 fmt::format("the server answered {}", get_status_name(result->status)));
     }
