@@ -17,6 +17,7 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads DESTINATION share/fieldlock)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/fieldlock
         PATTERN __pycache__ EXCLUDE)
 install(FILES fieldlockd.service fieldlock-mount@.service DESTINATION lib/systemd/system)
+install(PROGRAMS mount.fieldlock DESTINATION sbin)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fieldlock.conf)
 
 # The copyright file covers every static archive that the build found, except those of the tests.

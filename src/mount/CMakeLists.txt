@@ -1,1 +1,1 @@
-add_component(mount fieldlock_mount_inode_cache fieldlock_page_cache)
+add_component(mount fieldlock_exposition fieldlock_mount_inode_cache fieldlock_page_cache)

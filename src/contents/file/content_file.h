@@ -11,6 +11,8 @@
 
 namespace fieldlock::contents {
 
+struct SavedFile;
+
 /// One regular file on one client: its handles, its lease, and its bytes as this client sees them. It is
 /// single-threaded and deterministic. ThreadedFile describes the methods. Destroying a task cancels its call.
 class ContentFile final : private MapSource, private PublicationObserver {
@@ -68,6 +70,14 @@ class ContentFile final : private MapSource, private PublicationObserver {
     return handles_.empty() ? nullptr : &read_credentials_;
   }
   [[nodiscard]] std::uint64_t get_last_generation() const { return generation_; }
+
+  // saved_files.cc
+  /// Returns whether its state stays as it is until the next call or recall.
+  [[nodiscard]] bool is_settled() const;
+  /// Needs is_settled.
+  [[nodiscard]] SavedFile save_state() const;
+  /// Needs a new object.
+  void restore_state(const SavedFile& saved);
 
  private:
   struct Handle {

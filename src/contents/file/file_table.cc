@@ -75,6 +75,7 @@ void FileTable::end_creation(std::uint64_t creation_id) {
 
 // A recall can overtake the reply to the create that took the lock.
 void FileTable::handle_recall(const LeaseRecall& recall) {
+  if (has_paused_recalls_ && recall.kind == RecallKind::release) return;
   const auto entry = files_.find(recall.inode);
   const bool is_known = entry != files_.end() && entry->second.file->get_last_generation() != 0;
   if (recall.generation == 1 && !is_known && !pending_creations_.empty()) {

@@ -32,6 +32,13 @@ class FileTable {
   /// Publishes the changes of all files, and waits for the release of the locks of those without a user.
   Task<FileResult<>> flush_all();
 
+  // ContentService describes these. They are in saved_files.cc.
+  [[nodiscard]] bool shrink_buffers();
+  void restore_buffer_limit();
+  void set_recalls_paused(bool is_paused) { has_paused_recalls_ = is_paused; }
+  [[nodiscard]] bool try_settle_files();
+  [[nodiscard]] std::vector<SavedFile> save_files() const;
+
   [[nodiscard]] FileContext& get_context() { return context_; }
   [[nodiscard]] AccessRecorder& get_access_recorder() { return accesses_; }
   [[nodiscard]] std::size_t get_file_count() const { return files_.size(); }
@@ -52,6 +59,8 @@ class FileTable {
 
   FileContext context_;
   AccessRecorder accesses_{context_};
+  const std::size_t max_buffered_bytes_ = context_.options.max_buffered_bytes;
+  bool has_paused_recalls_ = false;
   std::shared_ptr<FileTable*> self_ = std::make_shared<FileTable*>(this);
   std::set<std::uint64_t> pending_creations_;
   std::uint64_t creation_count_ = 0;

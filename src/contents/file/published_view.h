@@ -39,6 +39,8 @@ class PublishedView {
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_; }
 
+  [[nodiscard]] bool is_loading_map() const { return map_load_ != nullptr; }
+
   // These apply a commit of this client.
   void apply_size(std::uint64_t size);
   void apply_hole(FileRange range);

@@ -43,6 +43,12 @@ class Publisher {
 
   /// Needs an empty publisher.
   void start_generation(std::uint64_t generation);
+  /// The same for a write lock under which another process has published.
+  void continue_generation(std::uint64_t generation, std::uint64_t last_number) {
+    start_generation(generation);
+    last_number_ = last_number;
+  }
+  [[nodiscard]] std::uint64_t get_last_number() const { return last_number_; }
   void set_credentials(const Credentials& credentials) { credentials_ = credentials; }
 
   void write(std::uint64_t offset, std::string_view bytes, const WriteFences& fences);

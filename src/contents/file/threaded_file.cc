@@ -7,6 +7,7 @@
 #include "client/runtime/blocking_call.h"
 #include "contents/file/file_table.h"
 #include "contents/file/locked_loop.h"
+#include "contents/file/saved_files.h"
 #include "contents/store/backends/posted_object_store.h"
 
 namespace fieldlock::contents {
@@ -325,6 +326,50 @@ std::optional<std::filesystem::path> ContentService::get_store_directory() const
 
 FileResult<> ContentService::flush_all(const WaitOptions& wait) {
   return implementation_->wait_for_task<void>(wait, [&] { return implementation_->get_table().flush_all(); });
+}
+
+ContentService::MemoryUsage ContentService::get_memory_usage() {
+  return implementation_->run([&] {
+    const FileContext& context = implementation_->get_table().get_context();
+    return MemoryUsage{context.buffered_bytes, context.cache_budget.get_used_bytes()};
+  });
+}
+
+bool ContentService::shrink_buffers() {
+  return implementation_->run([&] { return implementation_->get_table().shrink_buffers(); });
+}
+
+void ContentService::restore_buffer_limit() {
+  implementation_->run([&] { implementation_->get_table().restore_buffer_limit(); });
+}
+
+void ContentService::set_recalls_paused(bool is_paused) {
+  implementation_->run([&] { implementation_->get_table().set_recalls_paused(is_paused); });
+}
+
+// A call of a PageCache that is still queued can release a lease.
+bool ContentService::try_settle_files() {
+  const auto try_settle = [&] { return implementation_->get_table().try_settle_files(); };
+  if (!implementation_->run(try_settle)) return false;
+  std::promise<void> barrier;
+  const std::future<void> end = barrier.get_future();
+  implementation_->get_loop()->post_outside(
+      [barrier = std::move(barrier)]() mutable { barrier.set_value(); });
+  end.wait();
+  return implementation_->run(try_settle);
+}
+
+std::vector<SavedFile> ContentService::save_files() {
+  return implementation_->run([&] { return implementation_->get_table().save_files(); });
+}
+
+std::vector<std::shared_ptr<ThreadedFile>> ContentService::restore_files(
+    const std::vector<SavedFile>& saved) {
+  std::vector<std::shared_ptr<ThreadedFile>> files;
+  files.reserve(saved.size());
+  for (const SavedFile& file : saved)
+    files.emplace_back(get_file(file.inode))->call_file(&ContentFile::restore_state, std::cref(file));
+  return files;
 }
 
 }  // namespace fieldlock::contents

@@ -19,12 +19,15 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "common/protocol/content_rows.h"
 #include "contents/file/file_types.h"
 #include "fieldlock/client.h"
 
 namespace fieldlock::contents {
+
+struct SavedFile;
 
 /// By default, a call waits out any outage.
 struct WaitOptions {
@@ -164,6 +167,28 @@ class ContentService {
 
   /// For an unmount: publishes the changes of all files. Fails if any are lost.
   [[nodiscard]] FileResult<> flush_all(const WaitOptions& wait);
+
+  struct MemoryUsage {
+    std::size_t buffered_bytes = 0;
+    std::size_t cached_bytes = 0;
+  };
+  [[nodiscard]] MemoryUsage get_memory_usage();
+
+  // --- The handover of the files to another process, which continues the session.
+
+  /// Lowers the limit of the buffered bytes by one step, until restore_buffer_limit. Returns whether the
+  /// buffer is small.
+  [[nodiscard]] bool shrink_buffers();
+  void restore_buffer_limit();
+  /// While paused, it gives up no exclusive lease on request. The servers repeat their recalls.
+  void set_recalls_paused(bool is_paused);
+  /// Starts to publish all changes. Returns whether no file has any, or work in progress, and each PageCache
+  /// has got its calls. That lasts while recalls are paused and no method of a file is called.
+  [[nodiscard]] bool try_settle_files();
+  /// Needs settled files. It omits those without an owner.
+  [[nodiscard]] std::vector<SavedFile> save_files();
+  /// Needs a service without files. The result keeps the files until they have other owners.
+  [[nodiscard]] std::vector<std::shared_ptr<ThreadedFile>> restore_files(const std::vector<SavedFile>& saved);
 
  private:
   std::unique_ptr<Implementation> implementation_;

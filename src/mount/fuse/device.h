@@ -12,6 +12,8 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
+#include <string_view>
 
 #include "common/net/or_error.h"
 
@@ -29,6 +31,7 @@ class RequestBuffer {
   [[nodiscard]] int read_request(int device, const DeviceReader& read_device = ::read);
   [[nodiscard]] fuse_in_header get_header() const;
   [[nodiscard]] std::span<const char> get_arguments() const;
+  [[nodiscard]] std::string_view get_bytes() const { return {bytes_.get(), byte_count_}; }
   void run_handler(fuse_session* session);
 
  private:
@@ -36,13 +39,19 @@ class RequestBuffer {
   std::size_t byte_count_ = 0;
 };
 
+/// `arguments` are those of a WRITE.
+[[nodiscard]] bool is_writeback(std::span<const char> arguments);
+
 /// Fails a request without a handler, unless it is of a kind that has no reply.
 void refuse_request(int device, const fuse_in_header& request, int error_number);
 
-/// Serves the kernel's first request, FUSE_INIT. After the session's `init` function has run,
-/// `get_added_flags` returns flags for the reply that libfuse 3.14 never sends. No other thread may use the
-/// session yet.
-[[nodiscard]] OrError<> serve_init_request(fuse_session* session,
-                                           absl::FunctionRef<std::uint64_t()> get_added_flags);
+/// Waits for the kernel's first request, FUSE_INIT.
+[[nodiscard]] OrError<std::string> read_init_request(int device);
+
+/// Runs the handler of that request, and returns its reply without sending it. After the session's `init`
+/// function has run, `get_added_flags` returns flags for the reply that libfuse 3.14 never sends. No other
+/// thread may use the session yet.
+[[nodiscard]] OrError<std::string> make_init_reply(fuse_session* session, std::string request,
+                                                   absl::FunctionRef<std::uint64_t()> get_added_flags);
 
 }  // namespace fieldlock::mount

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -28,6 +29,24 @@ class HandleTable {
   std::unique_ptr<Handle> take_handle(std::uint64_t id) {
     const std::scoped_lock lock{mutex_};
     return std::move(handles_.extract(id).mapped());
+  }
+
+  [[nodiscard]] std::size_t get_handle_count() {
+    const std::scoped_lock lock{mutex_};
+    return handles_.size();
+  }
+
+  /// Calls `visit(id, Handle&)` for each handle, under the table's lock.
+  void visit_handles(auto visit) {
+    const std::scoped_lock lock{mutex_};
+    for (const auto& [id, handle] : handles_) visit(id, *handle);
+  }
+
+  /// Adds a handle that another process has given to the kernel. Later ids are higher.
+  void restore_handle(std::uint64_t id, std::unique_ptr<Handle> handle) {
+    const std::scoped_lock lock{mutex_};
+    handles_.emplace(id, std::move(handle));
+    next_id_ = std::max(next_id_, id + 1);
   }
 
   void clear_handles() {

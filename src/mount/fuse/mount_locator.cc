@@ -1,7 +1,7 @@
 #include "mount/fuse/mount_locator.h"
 
 #include <fcntl.h>
-#include <mntent.h>
+#include <linux/fuse.h>
 #include <sched.h>
 #include <sys/fsuid.h>
 #include <sys/stat.h>
@@ -9,23 +9,23 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <climits>
-#include <memory>
+#include <algorithm>
 #include <optional>
-#include <string_view>
-#include <vector>
 
 #include "common/base/stat_numbers.h"
 #include "mount/caller/caller_state.h"
+#include "mount/fuse/mount_root.h"
+#include "mount/fuse/mount_table.h"
 
 namespace fieldlock::mount {
 namespace {
 
-/// Returns the device of `path` if that is a root. It sends no request for `path` itself.
+/// Returns the device of `path` if that is a root. It sends no request for `path` itself. Until its first
+/// getattr, a root has the number of its node.
 std::optional<dev_t> find_root_device(const char* path, int directory = AT_FDCWD) {
   struct statx status{};
   if (::statx(directory, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
-      to_inode_id(status.stx_ino) != root_inode)
+      (status.stx_ino != FUSE_ROOT_ID && to_inode_id(status.stx_ino) != get_mount_root()))
     return std::nullopt;
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
@@ -58,13 +58,9 @@ Descriptor MountLocator::open_root() const {
 
 bool MountLocator::try_root_paths(absl::FunctionRef<bool(const char*)> try_path) const {
   if (try_path(mount_point_.c_str())) return true;
-  const std::unique_ptr<FILE, int (*)(FILE*)> table{::setmntent("/proc/self/mounts", "re"), ::endmntent};
-  std::vector<char> buffer(8 * PATH_MAX);  // An escaped byte takes four.
-  for (mntent entry{}; table && ::getmntent_r(table.get(), &entry, buffer.data(),
-                                              static_cast<int>(buffer.size())) != nullptr;) {
-    if (std::string_view{entry.mnt_type} == "fuse.fieldlock" && try_path(entry.mnt_dir)) return true;
-  }
-  return false;
+  return std::ranges::any_of(read_mount_table(), [&](const MountEntry& entry) {
+    return entry.is_fieldlock && try_path(entry.directory.c_str());
+  });
 }
 
 }  // namespace fieldlock::mount

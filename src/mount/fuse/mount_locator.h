@@ -20,6 +20,9 @@ class MountLocator {
 
   /// Must follow the mounting, and precede any other call. It sends no request.
   void record_device();
+  /// Replaces that call for a mount that another process has made.
+  void set_device(dev_t device) { device_ = device; }
+  [[nodiscard]] const std::filesystem::path& get_mount_point() const { return mount_point_; }
   [[nodiscard]] dev_t get_device() const { return device_; }
   /// Gives this thread its own descriptors, `credentials`, and the mount's root as its own working directory.
   [[nodiscard]] bool isolate_thread(const Credentials& credentials) const;

@@ -1,5 +1,6 @@
 #include "mount/fuse/request_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
@@ -27,6 +28,7 @@ constexpr Duration completion_poll_interval = 1ms;
 
 /// Not null while this thread is a reader.
 thread_local RequestLoop* reading_loop = nullptr;
+thread_local const RequestBuffer* thread_buffer = nullptr;
 
 std::atomic<bool> has_stop_signal = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -53,6 +55,7 @@ OrError<> RequestLoop::serve_session(fuse_session* session, SessionHooks hooks) 
   wake_event_ = Descriptor{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   if (!wake_event_.is_open() || ::fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) != 0)
     return make_failure("cannot prepare to poll /dev/fuse: {}", describe_errno());
+  hooks_.start_serving();
   // The signal handler only sets a flag. The loop also repeats a failed start of a thread.
   while (!should_stop()) {
     ensure_reader();
@@ -77,18 +80,33 @@ OrError<> RequestLoop::serve_session(fuse_session* session, SessionHooks hooks) 
 
 bool RequestLoop::should_stop() const { return has_stop_signal || fuse_session_exited(session_) != 0; }
 
-void RequestLoop::refuse_requests(const std::stop_token& stop_token) const {
+void RequestLoop::refuse_requests(const std::stop_token& stop_token) {
   RequestBuffer buffer;
-  pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
+  const DeviceReader read_device = std::bind_front(&RequestGate::read_request, &gate_);
   while (!stop_token.stop_requested()) {
-    if (::poll(&device, 1, completion_poll_interval / 1ms) <= 0) continue;
-    if (const int error_number = buffer.read_request(device.fd); error_number != 0) {
+    pollfd device{.fd = get_polled_device(), .events = POLLIN};
+    if (!gate_.has_released_requests() && ::poll(&device, 1, completion_poll_interval / 1ms) <= 0) continue;
+    if (const int error_number = buffer.read_request(fuse_session_fd(session_), read_device);
+        error_number != 0) {
       if (error_number == EAGAIN) continue;
       return;
     }
-    refuse_request(device.fd, buffer.get_header(), ENOTCONN);
+    refuse_request(fuse_session_fd(session_), buffer.get_header(), ENOTCONN);
   }
 }
+
+void RequestLoop::wake_reader() {
+  ::eventfd_write(wake_event_.get(), 1);
+  ensure_reader();
+}
+
+// A handler suspends its request before it returns, so this order misses none.
+std::size_t RequestLoop::get_request_count() const {
+  const std::size_t serving_thread_count = serving_thread_count_;
+  return serving_thread_count + suspended_request_count_;
+}
+
+std::string RequestLoop::copy_current_request() { return std::string{thread_buffer->get_bytes()}; }
 
 void RequestLoop::prepare_to_block() {
   RequestLoop* loop = std::exchange(reading_loop, nullptr);
@@ -128,6 +146,8 @@ void RequestLoop::complete_calls_of_killed_callers() {
 void RequestLoop::run_thread() {
   pthread_setname_np(pthread_self(), "fieldlock-fuse");
   RequestBuffer buffer;
+  thread_buffer = &buffer;
+  const absl::Cleanup forget_buffer{[] { thread_buffer = nullptr; }};
   std::unique_lock lock{mutex_};
   while (true) {
     activation_condition_.wait(lock, [&] { return activation_count_ != 0 || is_stopped_; });
@@ -196,6 +216,9 @@ bool RequestLoop::try_run_completion() {
 }
 
 bool RequestLoop::try_serve_request(RequestBuffer& buffer) {
+  if (gate_.is_closed() && !gate_.has_released_requests()) return false;
+  ++serving_thread_count_;
+  const absl::Cleanup end_request{[this] { --serving_thread_count_; }};
   if (const int error_number = buffer.read_request(fuse_session_fd(session_), hooks_.read_device);
       error_number != 0) {
     if (error_number == EAGAIN) return false;
@@ -239,18 +262,20 @@ void RequestLoop::ensure_reader() {
 }
 
 bool RequestLoop::has_input() const {
-  pollfd descriptor{.fd = fuse_session_fd(session_), .events = POLLIN};
-  return has_completions_ || ::poll(&descriptor, 1, /*timeout=*/0) != 0;
+  pollfd descriptor{.fd = get_polled_device(), .events = POLLIN};
+  return has_completions_ || gate_.has_released_requests() || ::poll(&descriptor, 1, /*timeout=*/0) != 0;
 }
+
+int RequestLoop::get_polled_device() const { return gate_.is_closed() ? -1 : fuse_session_fd(session_); }
 
 void RequestLoop::wait_for_input() {
   {
     const std::scoped_lock lock{mutex_};
-    if (has_completions_ || is_stopped_ || reader_count_ > 1) return;
+    if (has_completions_ || is_stopped_ || reader_count_ > 1 || gate_.has_released_requests()) return;
     needs_wake_ = true;
   }
   std::array descriptors{pollfd{.fd = wake_event_.get(), .events = POLLIN},
-                         pollfd{.fd = fuse_session_fd(session_), .events = POLLIN}};
+                         pollfd{.fd = get_polled_device(), .events = POLLIN}};
   ::poll(descriptors.data(), descriptors.size(), /*timeout=*/-1);
   const std::scoped_lock lock{mutex_};
   needs_wake_ = false;

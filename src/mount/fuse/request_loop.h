@@ -20,6 +20,7 @@
 #include "fieldlock/client.h"
 #include "mount/fuse/device.h"
 #include "mount/fuse/reader_colocator.h"
+#include "mount/fuse/request_gate.h"
 
 namespace fieldlock::mount {
 
@@ -38,7 +39,10 @@ struct SuspendedCall {
 struct SessionHooks {
   /// Precedes each handler, on its thread. A result other than 0 is the errno with which the request fails.
   std::function<int(const fuse_in_header&, std::span<const char> arguments)> check_request;
-  DeviceReader read_device = ::read;  ///< The handler of a request runs on the thread that has read it.
+  /// Must read through the loop's gate. The handler of a request runs on the thread that has read it.
+  DeviceReader read_device;
+  /// Follows the preparation of the loop, and precedes its first request.
+  std::function<void()> start_serving;
   /// Precedes the wait for the remaining requests. New ones already fail.
   std::function<void()> start_stop;
   /// Follows the last request, and must end the suspended ones that have no timeout.
@@ -68,6 +72,14 @@ class RequestLoop {
   /// Needs a running serve_session.
   [[nodiscard]] bool should_stop() const;
 
+  [[nodiscard]] RequestGate& get_gate() { return gate_; }
+  /// Must follow each opening of the gate, and each release of requests.
+  void wake_reader();
+  /// Counts the requests that have passed the gate and lack a reply. A reader that polls counts too.
+  [[nodiscard]] std::size_t get_request_count() const;
+  /// Returns the bytes of the request whose handler this thread runs.
+  [[nodiscard]] static std::string copy_current_request();
+
   /// Must precede any wait for the cluster, the data directory or a file's mutex. It has no effect on a
   /// thread that is not a reader.
   static void prepare_to_block();
@@ -92,7 +104,7 @@ class RequestLoop {
  private:
   void complete_calls_of_killed_callers();
   /// Answers each request with ENOTCONN. A notification of a stopping thread may wait for one.
-  void refuse_requests(const std::stop_token& stop_token) const;
+  void refuse_requests(const std::stop_token& stop_token);
   void run_thread();
   /// Returns when this thread is no longer a reader.
   void run_reader(RequestBuffer& buffer);
@@ -106,6 +118,8 @@ class RequestLoop {
   void add_reader();
   void ensure_reader();
   [[nodiscard]] bool has_input() const;
+  /// Returns the device, or -1 while the gate is closed.
+  [[nodiscard]] int get_polled_device() const;
   void wait_for_input();
   void stop_threads();
   /// Wakes a pool thread or starts a new one. `lock` holds `mutex_`.
@@ -119,7 +133,9 @@ class RequestLoop {
   fuse_session* session_ = nullptr;
   SessionHooks hooks_;
   Descriptor wake_event_;
+  RequestGate gate_;
   std::atomic<std::size_t> suspended_request_count_ = 0;
+  std::atomic<std::size_t> serving_thread_count_ = 0;
   std::atomic<int> read_error_number_ = 0;
 
   /// The calls that have waited for a whole poll interval. Only serve_session's thread uses them.

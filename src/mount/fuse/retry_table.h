@@ -40,6 +40,14 @@ class RetryTable {
     return std::move(node.mapped().value);
   }
 
+  /// Calls `visit(thread_id, const Value&)` for each entry that has not expired.
+  void visit_values(auto visit) {
+    const std::scoped_lock lock{mutex_};
+    for (const auto& [thread_id, entry] : entries_) {
+      if (BootClock::now() <= entry.expiry_time) visit(thread_id, entry.value);
+    }
+  }
+
  private:
   static constexpr Duration entry_lifetime = 10s;
 

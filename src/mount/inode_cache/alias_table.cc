@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "mount/inode_cache/saved_tables.h"
 #include "preload/alias_name.h"
 
 namespace fieldlock::mount {
@@ -43,6 +44,23 @@ InodeId AliasTable::resolve_inode(InodeId node) {
   const std::scoped_lock lock{mutex_};
   const auto position = entries_.find(node);
   return position != entries_.end() ? position->second.key.first : node;
+}
+
+std::vector<SavedAlias> AliasTable::save_state() {
+  std::vector<SavedAlias> saved;
+  const std::scoped_lock lock{mutex_};
+  for (const auto& [alias, entry] : entries_)
+    saved.push_back({alias, entry.key.first, entry.key.second, entry.reference_count});
+  return saved;
+}
+
+// add_reference skips the numbers that are in use.
+void AliasTable::restore_state(const std::vector<SavedAlias>& saved) {
+  const std::scoped_lock lock{mutex_};
+  for (const auto& [alias, directory, index, reference_count] : saved) {
+    entries_[alias] = {{directory, index}, reference_count};
+    aliases_[{directory, index}] = alias;
+  }
 }
 
 }  // namespace fieldlock::mount

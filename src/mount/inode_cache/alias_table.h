@@ -7,10 +7,13 @@
 #include <optional>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "fieldlock/types.h"
 
 namespace fieldlock::mount {
+
+struct SavedAlias;
 
 /// An **alias** is a further kernel inode of a directory, with a lock of its own. The tables of the kernel's
 /// state treat it as a subdirectory, and each call to the cluster names the directory itself. Thread-safe.
@@ -36,6 +39,9 @@ class AliasTable {
     if constexpr (requires { call.new_location; })
       call.new_location.base = resolve_inode(call.new_location.base);
   }
+
+  [[nodiscard]] std::vector<SavedAlias> save_state();
+  void restore_state(const std::vector<SavedAlias>& saved);
 
  private:
   /// The range ends at that of PlaceholderInodes.

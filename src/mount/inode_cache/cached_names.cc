@@ -1,5 +1,6 @@
 #include "mount/inode_cache/cached_names.h"
 
+#include "mount/fuse/mount_root.h"
 #include "mount/inode_cache/placeholder_inodes.h"
 
 namespace fieldlock::mount {
@@ -11,7 +12,7 @@ InodeId CachedNames::find_inode(const EntryName& name) const {
 }
 
 std::vector<CachedPath> CachedNames::list_paths(InodeId inode) const {
-  if (inode == root_inode) return {CachedPath{}};
+  if (inode == get_mount_root()) return {CachedPath{}};
   std::vector<EntryName> names = files_.list_names(inode);
   if (const auto directory_names = directories_.find_names(inode)) names.push_back(directory_names->latest);
   std::vector<CachedPath> paths;

@@ -15,6 +15,7 @@
 #include "common/protocol/permissions.h"
 #include "fieldlock/limits.h"
 #include "mount/fuse/errors.h"
+#include "mount/fuse/mount_root.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/fuse/request_wait.h"
 
@@ -140,6 +141,9 @@ WalkResult DentryUpdater::move_dentry(InodeId directory, const CallOptions& opti
     }
     return walk_steps(steps, directory, options.credentials);
   } catch (const std::system_error& error) {
+    // It has left the mount's subdirectory, which has the same effect here as a removal.
+    if (error.code().value() == EXDEV)
+      return drop_dentry(directory, options.credentials) ? WalkResult::reached : WalkResult::blocked;
     // Another user's lookup may have moved the dentry.
     if (error.code().value() == EACCES) return WalkResult::reached;
     return error.code().value() == ESTALE ? WalkResult::missed : WalkResult::blocked;
@@ -288,8 +292,10 @@ auto DentryUpdater::find_name(InodeId directory, const CallOptions& options) -> 
 
 auto DentryUpdater::find_path(InodeId directory, const CallOptions& options) -> std::vector<PathStep> {
   std::vector<PathStep> steps;
-  for (; directory != root_inode; directory = steps.back().name.parent)
+  for (; directory != get_mount_root(); directory = steps.back().name.parent) {
+    if (directory == root_inode) throw_errno(EXDEV);
     steps.push_back(find_name(directory, options));
+  }
   std::ranges::reverse(steps);
   return steps;
 }

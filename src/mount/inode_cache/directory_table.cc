@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "mount/fuse/mount_root.h"
+#include "mount/inode_cache/saved_tables.h"
+
 namespace fieldlock::mount {
 
 bool DirectoryTable::add_reference(InodeId directory, const EntryName& name) {
@@ -107,7 +110,7 @@ InodeId DirectoryTable::find_cached_directory(const EntryName& name) {
 std::optional<std::vector<std::string>> DirectoryTable::find_cached_path(EntryName name) {
   const std::scoped_lock lock{mutex_};
   std::vector<std::string> path{name.name};
-  while (name.parent != root_inode) {
+  while (name.parent != get_mount_root()) {
     const auto position = entries_.find(name.parent);
     // Moves that the kernel has refused can form a cycle.
     if (position == entries_.end() || !position->second.names || path.size() > entries_.size())
@@ -142,7 +145,7 @@ void DirectoryTable::set_mount_points(const std::vector<std::vector<std::string>
   mount_points.clear();
   mount_ancestors_.reset();
   for (const std::vector<std::string>& path : paths) {
-    InodeId directory = root_inode;
+    InodeId directory = get_mount_root();
     for (const std::string& name : path) {
       const auto position = directories_by_latest_name_.find({directory, name});
       if (position == directories_by_latest_name_.end()) break;
@@ -196,6 +199,27 @@ void DirectoryTable::set_names(InodeId directory, std::optional<Names> names) {
   }
   if (names) directories_by_latest_name_[names->latest] = directory;
   entry.names = std::move(names);
+}
+
+std::vector<SavedDirectory> DirectoryTable::save_state() {
+  std::vector<SavedDirectory> saved;
+  const std::scoped_lock lock{mutex_};
+  for (const auto& [directory, entry] : entries_) {
+    const auto end = directories_by_latest_name_.end();
+    const auto named = entry.names ? directories_by_latest_name_.find(entry.names->latest) : end;
+    saved.push_back({directory, entry.names, entry.reference_count, entry.is_dropped,
+                     named != end && named->second == directory});
+  }
+  return saved;
+}
+
+void DirectoryTable::restore_state(const std::vector<SavedDirectory>& saved) {
+  const std::scoped_lock lock{mutex_};
+  for (const SavedDirectory& entry : saved) {
+    entries_[entry.directory] = {entry.names, entry.reference_count, entry.is_dropped};
+    if (entry.names && entry.has_latest_name)
+      directories_by_latest_name_[entry.names->latest] = entry.directory;
+  }
 }
 
 }  // namespace fieldlock::mount

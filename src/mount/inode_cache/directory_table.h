@@ -12,6 +12,8 @@
 
 namespace fieldlock::mount {
 
+struct SavedDirectory;
+
 struct EntryName {
   InodeId parent{};
   std::string name;
@@ -75,6 +77,9 @@ class DirectoryTable {
   [[nodiscard]] bool is_mount_ancestor(InodeId directory);
   /// Returns the subdirectories of `parent` that are or contain a mount point, by name.
   [[nodiscard]] std::map<std::string, InodeId> list_mount_ancestors(InodeId parent);
+
+  [[nodiscard]] std::vector<SavedDirectory> save_state();
+  void restore_state(const std::vector<SavedDirectory>& saved);
 
  private:
   struct Entry {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "mount/inode_cache/saved_tables.h"
+
 namespace fieldlock::mount {
 
 void FileNameTable::add_reference(InodeId file, const EntryName& name, TimePoint request_time) {
@@ -66,6 +68,25 @@ void FileNameTable::set_file(const EntryName& name, InodeId file, TimePoint requ
 InodeId FileNameTable::find_file(const RenamedEntry& entry) const {
   const auto position = files_by_name_.find(entry.name);
   return entry.inode.value_or(position == files_by_name_.end() ? InodeId{} : position->second.file);
+}
+
+std::vector<SavedFileNames> FileNameTable::save_state() {
+  std::vector<SavedFileNames> saved;
+  const std::scoped_lock lock{mutex_};
+  saved.reserve(entries_.size());
+  for (const auto& [file, entry] : entries_) {
+    auto& names = saved.emplace_back(file, entry.reference_count).names;
+    for (const EntryName& name : entry.names) names.push_back({name, files_by_name_.at(name).request_time});
+  }
+  return saved;
+}
+
+void FileNameTable::restore_state(const std::vector<SavedFileNames>& saved) {
+  const std::scoped_lock lock{mutex_};
+  for (const SavedFileNames& entry : saved) {
+    entries_[entry.file].reference_count = entry.reference_count;
+    for (const auto& [name, request_time] : entry.names) set_file(name, entry.file, request_time);
+  }
 }
 
 }  // namespace fieldlock::mount

@@ -11,6 +11,8 @@
 
 namespace fieldlock::mount {
 
+struct SavedFileNames;
+
 /// The names under which the kernel's dentry cache may hold regular and special files. Thread-safe.
 /// Lookups can complete out of order, so a name keeps the file of the latest `request_time`.
 class FileNameTable {
@@ -28,6 +30,9 @@ class FileNameTable {
   [[nodiscard]] std::vector<EntryName> list_names(InodeId file);
   /// Returns zero if `name` has no file.
   [[nodiscard]] InodeId find_named_file(const EntryName& name);
+
+  [[nodiscard]] std::vector<SavedFileNames> save_state();
+  void restore_state(const std::vector<SavedFileNames>& saved);
 
  private:
   struct Entry {

@@ -16,6 +16,9 @@ class ForcedReply {
   ForcedReply(Kind kind, pid_t caller_thread_id) : kind_(kind), caller_thread_id_(caller_thread_id) {}
 
   [[nodiscard]] bool is_truncation() const { return kind_ == Kind::truncation; }
+  [[nodiscard]] Kind get_kind() const { return kind_; }
+  [[nodiscard]] pid_t get_caller_thread_id() const { return caller_thread_id_; }
+  [[nodiscard]] bool is_applied() const { return is_applied_; }
   /// Follows the end of the request's handler.
   void record_end() { has_ended_ = true; }
   /// For a request of `thread_id`. Throws EAGAIN if that must end first.

@@ -14,6 +14,7 @@
 
 #include "common/base/stat_numbers.h"
 #include "mount/caller/proc_directory.h"
+#include "mount/fuse/mount_root.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -28,7 +29,7 @@ struct NodeHandle {
 }  // namespace
 
 int open_node(InodeId inode, int flags) {
-  const std::uint64_t node_id = std::to_underlying(inode);
+  const std::uint64_t node_id = to_node_id(inode);
   NodeHandle handle{
       .words = {static_cast<std::uint32_t>(node_id >> 32U), static_cast<std::uint32_t>(node_id)}};
   return ::open_by_handle_at(AT_FDCWD, reinterpret_cast<file_handle*>(&handle), flags);

@@ -4,6 +4,7 @@
 
 #include "common/base/acl_rules.h"
 #include "mount/inode_cache/placeholder_inodes.h"
+#include "mount/inode_cache/saved_tables.h"
 
 namespace fieldlock::mount {
 namespace {
@@ -126,6 +127,66 @@ std::optional<Attributes> NodeTable::find_attributes(InodeId inode) {
   const auto position = stripe.entries.find(inode);
   if (position == stripe.entries.end()) return std::nullopt;
   return position->second.node.attributes;
+}
+
+void NodeTable::visit_nodes(absl::FunctionRef<void(Node&)> action) {
+  for (Stripe& stripe : stripes_) {
+    const std::scoped_lock lock{stripe.mutex};
+    for (auto& [inode, entry] : stripe.entries) action(entry.node);
+  }
+}
+
+std::size_t NodeTable::get_node_count() {
+  std::size_t node_count = 0;
+  for (Stripe& stripe : stripes_) {
+    const std::scoped_lock lock{stripe.mutex};
+    node_count += stripe.entries.size();
+  }
+  return node_count;
+}
+
+SavedNodeTable NodeTable::save_state() {
+  SavedNodeTable saved;
+  saved.nodes.reserve(get_node_count());
+  for (Stripe& stripe : stripes_) {
+    const std::scoped_lock lock{stripe.mutex};
+    for (const auto& [inode, entry] : stripe.entries) {
+      const Node& node = entry.node;
+      std::optional<SavedForcedReply> forced_reply;
+      if (node.forced_reply && !node.forced_reply->is_applied())
+        forced_reply = {node.forced_reply->get_kind(), node.forced_reply->get_caller_thread_id()};
+      saved.nodes.push_back({node.attributes, entry.reference_count, node.device_number, node.link_target,
+                             node.xattrs, forced_reply, node.ownership_version,
+                             node.confirmed_ownership_version, node.has_had_access_acl});
+    }
+  }
+  const std::scoped_lock lock{gids_mutex_};
+  saved.gids.assign(gids_.begin(), gids_.end());
+  return saved;
+}
+
+void NodeTable::restore_state(SavedNodeTable saved) {
+  for (const std::uint32_t gid : saved.gids) record_gid(gid);
+  for (SavedNode& node : saved.nodes) {
+    std::shared_ptr<ForcedReply> forced_reply;
+    if (node.forced_reply) {
+      forced_reply =
+          std::make_shared<ForcedReply>(node.forced_reply->kind, node.forced_reply->caller_thread_id);
+      forced_reply->record_end();
+    }
+    const InodeId inode = node.attributes.inode;
+    Stripe& stripe = get_stripe(inode);
+    const std::scoped_lock lock{stripe.mutex};
+    stripe.entries[inode] = {{.attributes = std::move(node.attributes),
+                              .device_number = node.device_number,
+                              .link_target = std::move(node.link_target),
+                              .xattrs = std::move(node.xattrs),
+                              .forced_reply = std::move(forced_reply),
+                              .ownership_version = node.ownership_version,
+                              .confirmed_ownership_version = node.confirmed_ownership_version,
+                              .has_had_access_acl = node.has_had_access_acl},
+                             node.reference_count};
+  }
 }
 
 }  // namespace fieldlock::mount

@@ -17,6 +17,8 @@
 
 namespace fieldlock::mount {
 
+struct SavedNodeTable;
+
 /// The last state of an inode that this mount reported to the kernel. It answers requests only after the
 /// cluster has removed the inode, which is then an orphan.
 struct Node {
@@ -72,6 +74,14 @@ class NodeTable {
 
   /// Runs `action` likewise, unless the inode is unknown.
   void visit_node(InodeId inode, absl::FunctionRef<void(Node&)> action);
+
+  /// The same for all nodes.
+  void visit_nodes(absl::FunctionRef<void(Node&)> action);
+  [[nodiscard]] std::size_t get_node_count();
+
+  /// These omit Node::content_state.
+  [[nodiscard]] SavedNodeTable save_state();
+  void restore_state(SavedNodeTable saved);
 
  private:
   struct Entry {

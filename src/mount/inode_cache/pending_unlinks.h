@@ -34,6 +34,14 @@ class PendingUnlinks {
     return unlinks_.contains(inode);
   }
 
+  /// Calls `visit(inode, thread_id)` for each unlink that may be pending.
+  void visit_unlinks(auto visit) {
+    const std::scoped_lock lock{mutex_};
+    for (const auto& [inode, unlink] : unlinks_) {
+      if (BootClock::now() <= unlink.expiry_time) visit(inode, unlink.thread_id);
+    }
+  }
+
  private:
   /// It allows for a thread that is preempted.
   static constexpr Duration max_decrement_delay = 1s;

@@ -15,6 +15,9 @@ class PlaceholderInodes {
  public:
   [[nodiscard]] InodeId allocate_inode() { return InodeId{first_number + next_index_++}; }
 
+  [[nodiscard]] std::uint32_t save_state() const { return next_index_; }
+  void restore_state(std::uint32_t next_index) { next_index_ = next_index; }
+
   [[nodiscard]] static bool is_placeholder(InodeId inode) {
     return std::to_underlying(inode) - first_number <= UINT32_MAX;
   }

@@ -7,6 +7,8 @@
 #include <csignal>
 #include <utility>
 
+#include "mount/inode_cache/saved_tables.h"
+
 namespace fieldlock::mount {
 namespace {
 
@@ -100,6 +102,27 @@ RenamedEntry RenameSources::find_renamed_entry(pid_t thread_id, EntryName name) 
     }
   }
   return {std::move(name), std::nullopt};
+}
+
+std::vector<SavedRenameSource> RenameSources::save_state() {
+  const auto save_lookup = [](const Lookup& lookup) {
+    return SavedLookup{lookup.name, lookup.inode, lookup.has_later_request};
+  };
+  std::vector<SavedRenameSource> saved;
+  const std::scoped_lock lock{mutex_};
+  for (const auto& [thread_id, caller] : callers_)
+    saved.push_back(
+        {thread_id, save_lookup(caller.previous), save_lookup(caller.latest), caller.refusal_count});
+  return saved;
+}
+
+void RenameSources::restore_state(const std::vector<SavedRenameSource>& saved) {
+  const auto restore_lookup = [](const SavedLookup& lookup) {
+    return Lookup{lookup.name, lookup.inode, lookup.has_later_request};
+  };
+  const std::scoped_lock lock{mutex_};
+  for (const auto& [thread_id, previous, latest, refusal_count] : saved)
+    callers_[thread_id] = {restore_lookup(previous), restore_lookup(latest), refusal_count};
 }
 
 }  // namespace fieldlock::mount

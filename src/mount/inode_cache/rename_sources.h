@@ -7,10 +7,13 @@
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "mount/inode_cache/directory_table.h"
 
 namespace fieldlock::mount {
+
+struct SavedRenameSource;
 
 /// If both lookups of a rename find one inode, the kernel takes the names for hard links and reports success
 /// without a request. That is wrong if another client has moved the inode between the two lookups. This class
@@ -30,6 +33,9 @@ class RenameSources {
   void record_refusal(pid_t thread_id);
   /// Returns `name`, the source or the target of the thread's rename, with the inode that its lookup gave.
   [[nodiscard]] RenamedEntry find_renamed_entry(pid_t thread_id, EntryName name);
+
+  [[nodiscard]] std::vector<SavedRenameSource> save_state();
+  void restore_state(const std::vector<SavedRenameSource>& saved);
 
  private:
   struct Lookup {

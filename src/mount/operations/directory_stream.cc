@@ -3,6 +3,7 @@
 #include "common/base/free_memory.h"
 #include "mount/fuse/errors.h"
 #include "mount/fuse/request_wait.h"
+#include "mount/operations/saved_handles.h"
 
 namespace fieldlock::mount {
 
@@ -39,6 +40,18 @@ void DirectoryStream::read_page() {
   for (DirectoryEntry& entry : page.entries)
     entries_.push_back({std::move(entry.name), entry.attributes.inode, entry.attributes.type});
   cursor_ = std::move(page.cursor);
+}
+
+SavedDirectoryStream DirectoryStream::save_state() const {
+  SavedDirectoryStream saved{.directory = directory_, .credentials = options_.credentials, .cursor = cursor_};
+  for (const Entry& entry : entries_) saved.entries.push_back({entry.name, entry.inode, entry.type});
+  return saved;
+}
+
+void DirectoryStream::restore_state(SavedDirectoryStream saved) {
+  for (SavedDirectoryEntry& entry : saved.entries)
+    entries_.push_back({std::move(entry.name), entry.inode, entry.type});
+  cursor_ = std::move(saved.cursor);
 }
 
 }  // namespace fieldlock::mount

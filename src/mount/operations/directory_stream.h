@@ -9,6 +9,8 @@
 
 namespace fieldlock::mount {
 
+struct SavedDirectoryStream;
+
 /// One open directory. It keeps the entries that it has listed, so that an offset names the same entry until
 /// the stream is rewound. The kernel serializes the reads of one stream.
 class DirectoryStream {  // NOLINT(cppcoreguidelines-special-member-functions)
@@ -26,6 +28,10 @@ class DirectoryStream {  // NOLINT(cppcoreguidelines-special-member-functions)
   void rewind_stream();
   /// Returns null at the end. "." and ".." come first. Throws std::system_error.
   [[nodiscard]] const Entry* find_entry(std::size_t offset);
+
+  [[nodiscard]] SavedDirectoryStream save_state() const;
+  /// Needs a new stream with the saved directory and credentials.
+  void restore_state(SavedDirectoryStream saved);
 
  private:
   void read_dot_entries();

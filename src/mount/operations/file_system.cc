@@ -18,8 +18,6 @@
 namespace fieldlock::mount {
 namespace {
 
-static_assert(std::to_underlying(root_inode) == FUSE_ROOT_ID);
-
 /// Programs size their buffers by st_blksize, and each write is a request.
 constexpr blksize_t preferred_io_bytes = 128 * 1024;
 
@@ -80,7 +78,7 @@ bool FileSystem::serves_several_users() const {
 
 void FileSystem::invalidate_pages(InodeId inode, off_t offset, off_t length) {
   const RequestLoop::NestedWait wait;  // For the read or the writeback of a page.
-  fuse_lowlevel_notify_inval_inode(loop.get_session(), std::to_underlying(inode), offset, length);
+  fuse_lowlevel_notify_inval_inode(loop.get_session(), to_node_id(inode), offset, length);
 }
 
 bool FileSystem::prune_dentries(InodeId inode) {
@@ -100,7 +98,8 @@ bool FileSystem::prune_dentries(InodeId inode) {
 CallOptions Request::get_unchecked_options() const {
   const fuse_ctx& caller = *fuse_req_ctx(handle);
   return {.credentials = file_system.client.get_effective_credentials({.uid = caller.uid, .gid = caller.gid}),
-          .timeout = get_timeout()};
+          .timeout = get_timeout(),
+          .job = find_job()};
 }
 
 CallOptions Request::get_caller_options() const {

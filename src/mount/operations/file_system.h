@@ -2,6 +2,7 @@
 
 #include <fuse3/fuse_lowlevel.h>
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <memory>
@@ -10,9 +11,11 @@
 #include <vector>
 
 #include "fieldlock/client.h"
+#include "mount/caller/caller_jobs.h"
 #include "mount/fuse/blocked_threads.h"
 #include "mount/fuse/errors.h"
 #include "mount/fuse/handle_table.h"
+#include "mount/fuse/mount_root.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/fuse/request_wait.h"
 #include "mount/fuse/retry_table.h"
@@ -32,6 +35,9 @@
 namespace fieldlock::mount {
 
 class StorePath;
+
+/// An xattr of the root. The kernel checks no permission for this namespace.
+inline constexpr const char* control_xattr_name = "system.fieldlock_control_socket";
 
 /// A session connects at its first call.
 struct Sessions {
@@ -58,7 +64,7 @@ struct FileSystem {
         call_timeout(timeouts.call_timeout),
         data_timeout(timeouts.data_timeout),
         locator(std::move(mount_point)) {
-    nodes.add_reference({.attributes = {.inode = root_inode, .type = FileType::directory}});
+    nodes.add_reference({.attributes = {.inode = get_mount_root(), .type = FileType::directory}});
   }
 
   [[nodiscard]] bool serves_several_users() const;
@@ -74,7 +80,11 @@ struct FileSystem {
   Client lock_client;  ///< The renewals of file locks queue behind no other calls.
   const std::chrono::milliseconds call_timeout;
   const std::chrono::milliseconds data_timeout;
-  StorePath* contents = nullptr;  ///< Set while the session is served.
+  StorePath* contents = nullptr;    ///< Set while the session is served.
+  std::string control_socket_name;  ///< The value of control_xattr_name.
+  /// By errno: the requests that have failed.
+  std::array<std::atomic<std::uint64_t>, EHWPOISON + 1> error_counts{};
+  CallerJobs jobs;
   LockOwners lock_owners;
   ScanPredictor scans;
   HandleTable<DirectoryStream> directory_handles;
@@ -134,7 +144,12 @@ struct Request {
   /// For calls that check no permission. It saves reading the supplementary gids from /proc.
   [[nodiscard]] CallOptions get_unchecked_options() const;
   /// For a read that the mount makes as root on the caller's behalf.
-  [[nodiscard]] CallOptions get_root_options() const { return {.accounted_uid = fuse_req_ctx(handle)->uid}; }
+  [[nodiscard]] CallOptions get_root_options() const {
+    return {.accounted_uid = fuse_req_ctx(handle)->uid, .job = find_job()};
+  }
+  [[nodiscard]] std::shared_ptr<const std::string> find_job() const {
+    return file_system.jobs.find_job(deadline.caller_thread_id, start_time);
+  }
 
   template <class Call>
   [[nodiscard]] Result<typename Call::Reply> try_call_cluster(Call call, const CallOptions& options) const {
@@ -207,7 +222,9 @@ struct Request {
 
   void reply_error(int error_number) const {
     if (BootClock::now() >= deadline.time) file_system.blocked_threads.record_threads();
-    fuse_reply_err(handle, kind == RequestKind::data && error_number == EAGAIN ? ETIMEDOUT : error_number);
+    if (kind == RequestKind::data && error_number == EAGAIN) error_number = ETIMEDOUT;
+    ++file_system.error_counts.at(error_number);
+    fuse_reply_err(handle, error_number);
   }
   void reply_ok() const { fuse_reply_err(handle, 0); }
   void reply_entry(const EntryName& name, Node node) const;

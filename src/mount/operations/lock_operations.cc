@@ -65,6 +65,7 @@ struct LockCall {
   std::uint64_t handle = 0;
   bool should_wait = false;
   bool has_lost_writes = false;  ///< Under the lock that this call releases.
+  std::string request_bytes;     ///< Of a wait.
   std::atomic<std::uint64_t> id = 0;
   std::atomic<bool> is_interrupted = false;
 };
@@ -87,9 +88,17 @@ void finish_call(const Request& request, const LockCall& call, Status status) {
     if (call.has_lost_writes) throw_errno(EIO);
     return request.reply_ok();
   }
+  // A replacement of the mount has ended the wait. The process that serves next repeats it.
+  if (RequestLoop& loop = request.file_system.loop; status == Status::busy && call.should_wait &&
+                                                    fuse_req_interrupted(request.handle) == 0 &&
+                                                    !loop.should_stop()) {
+    fuse_reply_none(request.handle);
+    loop.get_gate().repeat_request(call.request_bytes);
+    return loop.wake_reader();
+  }
   const bool is_cancelled =
       status == Status::retry || status == Status::unknown || (status == Status::busy && call.should_wait);
-  if (is_cancelled) throw_errno(call.is_interrupted ? EINTR : ENOLCK);
+  if (is_cancelled) throw_errno(fuse_req_interrupted(request.handle) != 0 ? EINTR : ENOLCK);
   throw_errno(get_lock_errno(status));
 }
 
@@ -124,7 +133,8 @@ void set_lock(const Request& request, const FileLock& lock, std::uint64_t handle
   CallOptions options = request.get_caller_options();
   if (should_wait && lock.mode != FileLockMode::unlocked) options.timeout = std::chrono::milliseconds::max();
   const auto call =
-      std::make_shared<LockCall>(get_locks(request), lock, handle, should_wait, has_lost_writes);
+      std::make_shared<LockCall>(get_locks(request), lock, handle, should_wait, has_lost_writes,
+                                 should_wait ? RequestLoop::copy_current_request() : std::string{});
   fuse_req_interrupt_func(request.handle, interrupt_call, call.get());
   file_system.loop.suspend_request();
   call->id = call->locks.set_lock_async(

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "mount/caller/caller_state.h"
+#include "mount/operations/saved_handles.h"
 
 namespace fieldlock::mount {
 
@@ -164,6 +165,45 @@ auto LockOwners::list_owners(InodeId inode) -> std::vector<Owner> {
     owners.push_back(owner->second);
   }
   return owners;
+}
+
+std::size_t LockOwners::get_owner_count() {
+  const std::scoped_lock guard{mutex_};
+  return owners_.size();
+}
+
+std::vector<SavedOwner> LockOwners::save_state() {
+  std::vector<SavedOwner> saved;
+  const std::scoped_lock guard{mutex_};
+  for (const auto& [key, owner] : owners_) {
+    saved.push_back({owner.unlock,
+                     {owner.handles.begin(), owner.handles.end()},
+                     owner.process_id,
+                     owner.is_description,
+                     owner.error_count,
+                     owner.has_acquired,
+                     owner.has_lost_locks,
+                     owner.fence,
+                     owner.shared_descriptor});
+  }
+  return saved;
+}
+
+void LockOwners::restore_state(const std::vector<SavedOwner>& saved) {
+  const std::scoped_lock guard{mutex_};
+  for (const SavedOwner& entry : saved) {
+    Owner& owner = owners_[get_key(entry.unlock)] = {.unlock = entry.unlock,
+                                                     .handles = {entry.handles.begin(), entry.handles.end()},
+                                                     .process_id = entry.process_id,
+                                                     .is_description = entry.is_description,
+                                                     .error_count = entry.error_count,
+                                                     .has_acquired = entry.has_acquired,
+                                                     .has_lost_locks = entry.has_lost_locks,
+                                                     .shared_descriptor = entry.shared_descriptor};
+    replace_fence(owner, entry.fence);
+    if (owner.shared_descriptor) shared_owners_.insert(get_key(owner.unlock));
+  }
+  is_empty_ = owners_.empty();
 }
 
 }  // namespace fieldlock::mount

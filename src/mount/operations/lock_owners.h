@@ -20,6 +20,8 @@
 
 namespace fieldlock::mount {
 
+struct SavedOwner;
+
 /// The owners on this mount that may hold file locks. Thread-safe.
 ///
 /// FUSE reports no unlock for the locks of an open file description, and does not tell them from those of a
@@ -69,6 +71,11 @@ class LockOwners {
   [[nodiscard]] std::vector<Owner> list_owners(InodeId inode);
   /// Returns an owner for each distinct fence of the process of `thread_id`, and of its inherited locks.
   [[nodiscard]] std::vector<Owner> list_fenced_owners(pid_t thread_id);
+
+  [[nodiscard]] std::size_t get_owner_count();
+
+  [[nodiscard]] std::vector<SavedOwner> save_state();
+  void restore_state(const std::vector<SavedOwner>& saved);
 
  private:
   using Key = std::tuple<InodeId, FileLockKind, std::uint64_t>;

@@ -451,7 +451,7 @@ void handle_batch_forget(const Request& request, std::size_t item_count, fuse_fo
   for (const fuse_forget_data& item : std::span{items, item_count}) {
     FileSystem& file_system = request.file_system;
     const InodeId inode{item.ino};
-    if (inode == root_inode) continue;
+    if (inode == root_inode || inode == get_mount_root()) continue;
     file_system.directories.remove_references(inode, item.nlookup);
     file_system.file_names.remove_references(inode, item.nlookup);
     file_system.nodes.remove_references(inode, item.nlookup);

@@ -179,6 +179,8 @@ void handle_getxattr(const Request& request, fuse_ino_t inode, const char* name,
     fuse_reply_err(request.handle, name == capability_xattr_name ? ENODATA : EOPNOTSUPP);
     return;
   }
+  if (InodeId{inode} == get_mount_root() && std::string_view{name} == control_xattr_name)
+    return reply_xattr_bytes(request, request.file_system.control_socket_name, max_bytes);
   const auto* total = std::ranges::find(total_xattrs, name, &TotalXattr::name);
   if (total == total_xattrs.end())
     return get_stored_xattr(request, GetXattr{InodeId{inode}, name}, max_bytes);

@@ -17,6 +17,8 @@
 
 namespace fieldlock::page_cache {
 
+struct SavedPages;
+
 /// What the files of one mount share. It must outlive them.
 struct MountContext {
   Kernel& kernel;
@@ -58,6 +60,13 @@ class CachedFile {
   /// `size` is that of the first reply. This allocates little, and makes no call.
   [[nodiscard]] static std::shared_ptr<CachedFile> create(const MountContext& mount, InodeId inode,
                                                           std::uint64_t size);
+
+  // --- The handover to another process
+
+  /// Needs a mount without requests and tasks.
+  [[nodiscard]] virtual SavedPages save_state() = 0;
+  /// Needs a new object, and follows the restoration of the file's contents.
+  virtual void restore_state(const SavedPages& saved) = 0;
 
   // --- Attributes
 

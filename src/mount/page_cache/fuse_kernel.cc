@@ -114,11 +114,10 @@ FuseKernel::FuseKernel(MountFunctions functions)
 
 FuseKernel::~FuseKernel() { stop_tasks(); }
 
-ssize_t FuseKernel::read_request(int device, void* buffer, std::size_t max_bytes) {
-  if (device_.load(std::memory_order_relaxed) != device) device_ = device;
+ssize_t FuseKernel::read_request(void* buffer, absl::FunctionRef<ssize_t()> read_device) {
   received_ticket.release();
   WriteOrder::Reception reception{write_order_};
-  const ssize_t byte_count = ::read(device, buffer, max_bytes);
+  const ssize_t byte_count = read_device();
   if (std::cmp_less(byte_count, sizeof(fuse_in_header))) return byte_count;
   fuse_in_header header{};
   std::memcpy(&header, buffer, sizeof header);

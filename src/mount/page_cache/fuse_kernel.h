@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -37,14 +38,17 @@ class FuseKernel final : public Kernel {
   /// Calls stop_tasks.
   ~FuseKernel() override;
 
-  /// Replaces every read(2) of `device`, which is a nonblocking /dev/fuse. It may fail with EAGAIN while
-  /// further requests are pending.
-  [[nodiscard]] ssize_t read_request(int device, void* buffer, std::size_t max_bytes);
+  /// Must precede the first request. `device` is /dev/fuse.
+  void set_device(int device) { device_ = device; }
+  /// Encloses every read of the device. `read_device` fills `buffer`, never blocks, and has the result of
+  /// read(2). It may fail with EAGAIN while further requests are pending.
+  [[nodiscard]] ssize_t read_request(void* buffer, absl::FunctionRef<ssize_t()> read_device);
   /// Returns the ticket of the WRITE that this thread has just read. Its handler must take it first of all.
   [[nodiscard]] static WriteOrder::Ticket take_write_ticket();
   /// Ends all waits of tasks, and joins their threads. The kernel's requests must still get replies, or the
   /// connection must be aborted.
   void stop_tasks();
+  [[nodiscard]] std::size_t get_task_count() { return tasks_.get_task_count(); }
   void set_zeroing_writeback(bool has_fault) { has_zeroing_writeback_ = has_fault; }
 
   [[nodiscard]] std::uint64_t get_page_size() const override { return page_size_; }

@@ -28,6 +28,8 @@ class LeasedFile final : public CachedFile,
   LeasedFile(const MountContext& mount, InodeId inode, std::uint64_t size)
       : mount_(mount), kernel_(mount.kernel), inode_(inode), kernel_size_(size) {}
 
+  SavedPages save_state() override;
+  void restore_state(const SavedPages& saved) override;
   std::uint64_t get_entry_size(const Caller& caller) override;
   std::uint64_t get_forced_size(const Caller& caller) override;
   FileResult<std::optional<FileState>> get_attributes(const Caller& caller, std::optional<HandleId> handle,

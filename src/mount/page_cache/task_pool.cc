@@ -31,6 +31,11 @@ void TaskPool::join_threads() {
   }
 }
 
+std::size_t TaskPool::get_task_count() {
+  const std::scoped_lock lock{mutex_};
+  return running_task_count_ + tasks_.size();
+}
+
 void TaskPool::run_tasks() {
   pthread_setname_np(pthread_self(), "fieldlock-pages");
   std::unique_lock lock{mutex_};
@@ -41,10 +46,12 @@ void TaskPool::run_tasks() {
     if (tasks_.empty()) return;
     std::move_only_function<void()> task = std::move(tasks_.front());
     tasks_.pop_front();
+    ++running_task_count_;
     lock.unlock();
     task();
     task = nullptr;  // Its destructor may start a task.
     lock.lock();
+    --running_task_count_;
   }
 }
 

@@ -22,6 +22,8 @@ class TaskPool {
   void start_task(std::move_only_function<void()> task);
   /// Returns once no task runs or is queued.
   void join_threads();
+  /// Counts the running and the queued tasks.
+  [[nodiscard]] std::size_t get_task_count();
 
  private:
   void run_tasks();
@@ -31,6 +33,7 @@ class TaskPool {
   std::deque<std::move_only_function<void()>> tasks_;
   std::vector<std::jthread> threads_;
   std::size_t idle_thread_count_ = 0;
+  std::size_t running_task_count_ = 0;
   bool is_joining_ = false;
 };
 

@@ -29,7 +29,7 @@ class InodeOpener {
   /// Returns whether a lookup is of the node directory or of one of its entries.
   [[nodiscard]] bool is_node_lookup(InodeId parent, std::string_view name) const {
     return parent == node_directory_ ||
-           (parent == root_inode && has_node_directory() && name == node_directory_name_);
+           (parent == get_mount_root() && has_node_directory() && name == node_directory_name_);
   }
   void reply_with_node_directory(const Request& request) const;
 
@@ -38,7 +38,7 @@ class InodeOpener {
 
   const MountLocator& locator_;
   const bool can_open_by_handle_;
-  const InodeId node_directory_;
+  const InodeId node_directory_;  ///< The first placeholder, so it is the same after a replacement.
   const std::string node_directory_name_ = std::string(max_name_bytes + 1, '#');
 };
 

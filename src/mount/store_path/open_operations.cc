@@ -88,7 +88,9 @@ void reply_to_create(const Request& request, Creation& creation, const Result<In
   const auto file = path.get_file(inode);
   const contents::HandleId id = file->get_pages().open_created_file(
       FileCaller{request}, creation.options.credentials, creation.info.flags, std::move(contents),
-      is_nameless ? std::nullopt : std::optional{request.file_system.aliases.resolve_inode(location.base)});
+      is_nameless
+          ? std::nullopt
+          : std::optional{InodeId{to_node_id(request.file_system.aliases.resolve_inode(location.base))}});
   reply_with_handle(request, inode, {file, id, is_writable(creation.info)}, creation.info, &entry);
 }
 

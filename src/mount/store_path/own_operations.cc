@@ -32,7 +32,7 @@ struct stat get_own_status(const Request& request, InodeId inode) {
 
 void look_up_node(const Request& request, fuse_ino_t parent, const char* name) {
   StorePath& path = get_store_path(request);
-  if (InodeId{parent} == root_inode) return path.get_opener().reply_with_node_directory(request);
+  if (InodeId{parent} == get_mount_root()) return path.get_opener().reply_with_node_directory(request);
   const std::string_view digits{name};
   fuse_entry_param entry{};
   std::from_chars(digits.begin(), digits.end(), entry.ino);
@@ -52,7 +52,8 @@ void dispatch_lookup(fuse_req_t handle, fuse_ino_t parent, const char* name) {
 
 void get_own_attributes(const Request& request, fuse_ino_t inode) {
   // A directory's node lacks its statistics, so the kernel must discard them.
-  if (InodeId{inode} == root_inode) request.file_system.invalidate_pages(root_inode, /*offset=*/-1, 0);
+  if (InodeId{inode} == get_mount_root())
+    request.file_system.invalidate_pages(get_mount_root(), /*offset=*/-1, 0);
   const struct stat status = get_own_status(request, InodeId{inode});
   fuse_reply_attr(request.handle, &status, /*attr_timeout=*/0);
 }

@@ -13,6 +13,8 @@
 
 namespace fieldlock::mount {
 
+struct SavedStoreFile;
+
 /// The Node::content_state: one regular file that the kernel knows. Thread-safe.
 class StoreFile {
  public:
@@ -34,6 +36,12 @@ class StoreFile {
   }
   /// Returns the threads that probably have a descriptor of the file.
   [[nodiscard]] std::vector<pid_t> list_callers();
+
+  // saved_store.cc
+  /// It leaves the inode and the handles' numbers to its caller.
+  [[nodiscard]] SavedStoreFile save_state();
+  /// Precedes the add_handle of each saved handle.
+  void restore_state(const SavedStoreFile& saved);
 
  private:
   struct Handle {

@@ -82,7 +82,8 @@ void StorePath::add_operations(fuse_lowlevel_ops& operations, SessionHooks& hook
   add_store_file_operations(operations);
   add_own_operations(operations);
   hooks.read_device = [this](int device, void* buffer, std::size_t max_bytes) {
-    const ssize_t byte_count = kernel_.read_request(device, buffer, max_bytes);
+    const ssize_t byte_count = kernel_.read_request(
+        buffer, [&] { return file_system_.loop.get_gate().read_request(device, buffer, max_bytes); });
     if (std::cmp_greater_equal(byte_count, sizeof(fuse_in_header))) convert_tmpfile_request(buffer);
     return byte_count;
   };
@@ -176,6 +177,7 @@ std::uint64_t StorePath::add_handle(const Request& request, InodeId inode, Store
                    [this] { kernel_.start_task([this] { opener_.cache_node_directory(); }); });
   handle.file->add_handle(service_->get_file(inode), handle.id, handle.is_writable,
                           request.deadline.caller_thread_id);
+  handle.inode = inode;
   handle.retained_handle = request.file_system.client.retain_handle(inode);
   return handles_.add_handle(std::make_unique<StoreHandle>(std::move(handle)));
 }

@@ -17,11 +17,14 @@
 
 namespace fieldlock::mount {
 
+struct SavedStore;
+
 /// One open file description. It keeps its file beyond the kernel's FORGET, which can overtake the release.
 struct StoreHandle {
   std::shared_ptr<StoreFile> file;
   contents::HandleId id{};
   bool is_writable = false;
+  InodeId inode{};
   std::shared_ptr<void> retained_handle{};  ///< See Client::retain_handle.
 };
 
@@ -45,6 +48,19 @@ class StorePath {
   /// Adds the handlers that open, read and write files. It follows the addition of all others.
   void add_operations(fuse_lowlevel_ops& operations, SessionHooks& hooks);
   [[nodiscard]] struct statvfs read_usage();
+
+  /// Must precede the first request.
+  void set_device(int device) { kernel_.set_device(device); }
+  [[nodiscard]] std::size_t get_handle_count() { return handles_.get_handle_count(); }
+
+  // --- The handover to another process, in saved_store.cc.
+
+  /// Counts the work on the kernel's pages that runs outside requests.
+  [[nodiscard]] std::size_t get_task_count() { return kernel_.get_task_count(); }
+  /// Needs a mount without requests and tasks, and settled files.
+  [[nodiscard]] SavedStore save_state();
+  /// Follows the restoration of the nodes.
+  void restore_state(const SavedStore& saved);
 
   // --- Attributes of regular files.
 

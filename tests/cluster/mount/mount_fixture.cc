@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mount.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -23,6 +24,19 @@ long require_success(long return_value, const std::string& description) {
   return return_value;
 }
 
+std::vector<std::string> make_mount_options(const TestCluster& cluster,
+                                            const std::filesystem::path& data_directory, int timeout_ms) {
+  std::vector<std::string> options{"--timeout-ms", std::to_string(timeout_ms)};
+  if (!cluster.get_store_config()) options.insert(options.end(), {"--data-directory", data_directory});
+  return options;
+}
+
+bool has_exited(const ChildProcess& process) {
+  siginfo_t information{};
+  return ::waitid(P_PID, process.get_pid(), &information, WEXITED | WNOHANG | WNOWAIT) == 0 &&
+         information.si_pid != 0;
+}
+
 }  // namespace
 
 bool can_mount_fuse() {
@@ -39,13 +53,17 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name)
 
 TestMount::TestMount(const TestCluster& cluster, const std::string& name,
                      const std::filesystem::path& data_directory, int timeout_ms)
-    : root_(std::filesystem::canonical(cluster.get_temporary_directory()) / name) {
+    : TestMount(cluster, name, make_mount_options(cluster, data_directory, timeout_ms), {}) {}
+
+TestMount::TestMount(const TestCluster& cluster, const std::string& name,
+                     const std::vector<std::string>& options, const std::vector<std::string>& environment)
+    : root_(std::filesystem::canonical(cluster.get_temporary_directory()) / name),
+      config_path_(cluster.get_client_config_path()) {
   std::filesystem::create_directory(root_);
-  std::vector<std::string> arguments{
-      get_executable_path("fieldlock"), "mount", "--config", cluster.get_client_config_path(), "--timeout-ms",
-      std::to_string(timeout_ms),       root_};
-  if (!cluster.get_store_config()) arguments.insert(arguments.end(), {"--data-directory", data_directory});
-  process_.emplace(arguments);
+  std::vector<std::string> arguments{get_executable_path("fieldlock"), "mount", "--config", config_path_,
+                                     root_};
+  arguments.insert(arguments.end(), options.begin(), options.end());
+  process_ = std::make_unique<ChildProcess>(arguments, environment);
   if (!wait_until([&] { return is_mounted() || process_->wait_for_error_output("\n", 5ms); }) ||
       !is_mounted())
     throw std::runtime_error{"the mount did not start: " + stop_process(SIGKILL).standard_error};
@@ -54,13 +72,37 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name,
 TestMount::~TestMount() {
   if (process_) {
     send_signal(SIGCONT);
-    const CommandResult result = stop_process(SIGTERM);
-    EXPECT_EQ(result.exit_code, 0);
-    std::istringstream diagnostics{result.standard_error};
-    for (std::string line; std::getline(diagnostics, line);)
-      EXPECT_TRUE(allowed_line_prefix_ && line.starts_with(*allowed_line_prefix_)) << line;
+    check_exit(stop_process(SIGTERM));
   }
   if (is_mounted()) ::umount2(root_.c_str(), MNT_DETACH);
+}
+
+void TestMount::check_exit(const CommandResult& result) const {
+  EXPECT_EQ(result.exit_code, 0);
+  std::istringstream diagnostics{result.standard_error};
+  for (std::string line; std::getline(diagnostics, line);)
+    EXPECT_TRUE(allowed_line_prefix_ && line.starts_with(*allowed_line_prefix_)) << line;
+}
+
+std::vector<std::string> TestMount::make_replacement_command() const {
+  return {get_executable_path("fieldlock"),
+          "mount",
+          "--config",
+          config_path_,
+          "--replace",
+          root_,
+          "--max-pause-ms",
+          "120000"};
+}
+
+void TestMount::replace_process() {
+  auto successor = std::make_unique<ChildProcess>(make_replacement_command());
+  if (!wait_until([&] { return has_exited(*process_) || has_exited(*successor); }, 180s) ||
+      has_exited(*successor)) {
+    successor->send_signal(SIGKILL);
+    throw std::runtime_error{"the replacement failed: " + successor->wait_for_exit().standard_error};
+  }
+  check_exit(std::exchange(process_, std::move(successor))->wait_for_exit());
 }
 
 bool TestMount::is_mounted() const {

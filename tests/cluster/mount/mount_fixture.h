@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/support/test_cluster.h"
 
@@ -17,6 +19,9 @@ class TestMount {
   TestMount(const TestCluster& cluster, const std::string& name);
   TestMount(const TestCluster& cluster, const std::string& name, const std::filesystem::path& data_directory,
             int timeout_ms = 30'000);
+  /// `options` are those of `fieldlock mount`, and `environment` has NAME=VALUE entries.
+  TestMount(const TestCluster& cluster, const std::string& name, const std::vector<std::string>& options,
+            const std::vector<std::string>& environment);
   TestMount(const TestMount&) = delete;
   TestMount& operator=(const TestMount&) = delete;
   ~TestMount();
@@ -27,12 +32,19 @@ class TestMount {
   [[nodiscard]] pid_t get_process_id() const { return process_->get_pid(); }
   void send_signal(int signal_number) const { process_->send_signal(signal_number); }
   CommandResult stop_process(int signal_number);
+  /// Returns the command that replaces this mount. It permits any pause, because the host may be busy.
+  [[nodiscard]] std::vector<std::string> make_replacement_command() const;
+  /// Runs that command, and returns when the previous process has exited.
+  void replace_process();
   /// The destructor otherwise expects that the process has written no diagnostic.
   void allow_diagnostics(std::string line_prefix) { allowed_line_prefix_ = std::move(line_prefix); }
 
  private:
+  void check_exit(const CommandResult& result) const;
+
   std::filesystem::path root_;
-  std::optional<ChildProcess> process_;
+  std::string config_path_;
+  std::unique_ptr<ChildProcess> process_;
   std::optional<std::string> allowed_line_prefix_;
 };
 

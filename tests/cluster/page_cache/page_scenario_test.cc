@@ -1,7 +1,9 @@
-// Runs the scenarios on a cluster with a content store. FIELDLOCK_SCENARIO_MS lengthens them.
+// Runs the scenarios on a cluster with a content store. FIELDLOCK_SCENARIO_MS lengthens them, and
+// FIELDLOCK_SCENARIO_REPLACES makes all of them run while their mounts are replaced.
 
 #include <csignal>
 #include <cstdlib>
+#include <future>
 #include <iostream>
 
 #include "cluster/mount/mount_fixture.h"
@@ -18,10 +20,12 @@ std::string get_duration_ms() {
 struct Variant {
   std::string name;
   bool uses_one_mount = false;
+  bool replaces_mounts = false;
 };
 
 void PrintTo(const Variant& variant, std::ostream* stream) {
-  *stream << variant.name << (variant.uses_one_mount ? "_on_one_mount" : "");
+  *stream << variant.name << (variant.uses_one_mount ? "_on_one_mount" : "")
+          << (variant.replaces_mounts ? "_with_replacements" : "");
 }
 
 class TwoMounts : public testing::TestWithParam<Variant> {
@@ -47,7 +51,19 @@ class TwoMounts : public testing::TestWithParam<Variant> {
     arguments.insert(arguments.end(),
                      {GetParam().name, first_->get_root(), (second_ ? second_ : first_)->get_root(),
                       get_duration_ms(), std::to_string(first_->get_process_id())});
-    const CommandResult result = ChildProcess{arguments}.wait_for_exit(400s);
+    auto program =
+        std::async(std::launch::async, [&] { return ChildProcess{arguments}.wait_for_exit(400s); });
+    // NOLINTNEXTLINE(concurrency-mt-unsafe)
+    const bool is_forced =
+        std::getenv("FIELDLOCK_SCENARIO_REPLACES") != nullptr && !GetParam().name.starts_with("paused_");
+    if (GetParam().replaces_mounts || is_forced) {
+      int replacement_count = 0;
+      do {
+        (++replacement_count % 2 == 0 && second_ ? second_ : first_)->replace_process();
+      } while (program.wait_for(0s) != std::future_status::ready);
+      std::cout << "replacements=" << replacement_count << '\n';
+    }
+    const CommandResult result = program.get();
     first_->send_signal(SIGCONT);
     if (result.exit_code == page_scenarios::skip_exit_code) GTEST_SKIP() << result.standard_error;
     EXPECT_EQ(result.exit_code, 0) << result.standard_error;
@@ -72,6 +88,8 @@ std::vector<Variant> list_variants() {
     variants.push_back({scenario.name});
     if (scenario.also_runs_on_one_mount) variants.push_back({scenario.name, /*uses_one_mount=*/true});
   }
+  for (const char* name : {"random_operations", "split_appends", "stores_under_locks", "tail_with_mappings"})
+    variants.push_back({.name = name, .replaces_mounts = true});
   return variants;
 }
 
@@ -79,8 +97,9 @@ INSTANTIATE_TEST_SUITE_P(Store, PageScenario, testing::ValuesIn(list_variants())
                          testing::PrintToStringParamName{});
 INSTANTIATE_TEST_SUITE_P(Store, DatabaseScenario,
                          testing::Values(Variant{"sqlite_rollback"}, Variant{"sqlite_wal"},
-                                         Variant{"sqlite_wal_mapped"}, Variant{"lmdb"},
-                                         Variant{"lmdb", true}),
+                                         Variant{"sqlite_wal_mapped"}, Variant{"lmdb"}, Variant{"lmdb", true},
+                                         Variant{.name = "sqlite_rollback", .replaces_mounts = true},
+                                         Variant{.name = "sqlite_wal_mapped", .replaces_mounts = true}),
                          testing::PrintToStringParamName{});
 
 }  // namespace

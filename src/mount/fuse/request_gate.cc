@@ -1,0 +1,119 @@
+#include "mount/fuse/request_gate.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <iterator>
+#include <ranges>
+#include <set>
+#include <thread>
+#include <utility>
+
+#include "mount/caller/caller_state.h"
+#include "mount/fuse/device.h"
+
+namespace fieldlock::mount {
+namespace {
+
+fuse_in_header get_header(const std::string& request) {
+  fuse_in_header header{};
+  request.copy(reinterpret_cast<char*>(&header), sizeof header);
+  return header;
+}
+
+}  // namespace
+
+ssize_t RequestGate::read_request(int device, void* buffer, std::size_t max_bytes) {
+  {
+    ++direct_reader_count_;
+    const absl::Cleanup end_read{[this] { --direct_reader_count_; }};
+    if (is_direct_) return ::read(device, buffer, max_bytes);
+  }
+  const std::scoped_lock lock{mutex_};
+  if (released_requests_.empty()) {
+    errno = EAGAIN;
+    return -1;
+  }
+  const std::size_t byte_count = released_requests_.front().copy(static_cast<char*>(buffer), max_bytes);
+  released_requests_.pop_front();
+  update_flags();
+  return static_cast<ssize_t>(byte_count);
+}
+
+void RequestGate::update_flags() {
+  has_released_requests_ = !released_requests_.empty();
+  is_direct_ = !is_closed_ && released_requests_.empty();
+}
+
+void RequestGate::repeat_request(std::string request) {
+  const std::scoped_lock lock{mutex_};
+  (is_closed_ ? held_requests_ : released_requests_).push_back(std::move(request));
+  update_flags();
+}
+
+void RequestGate::close_gate() {
+  {
+    const std::scoped_lock lock{mutex_};
+    is_closed_ = true;
+    update_flags();
+  }
+  while (direct_reader_count_ != 0) std::this_thread::yield();
+}
+
+void RequestGate::open_gate() {
+  const std::scoped_lock lock{mutex_};
+  std::ranges::move(std::exchange(held_requests_, {}), std::back_inserter(released_requests_));
+  is_closed_ = false;
+  update_flags();
+}
+
+void RequestGate::hold_queued_requests(int device) {
+  // FORGET and RELEASE have no waiting caller, so the queue may never be empty.
+  constexpr int max_request_count = 4096;
+  RequestBuffer buffer;
+  for (int index = 0; index < max_request_count && buffer.read_request(device) == 0; ++index)
+    repeat_request(std::string{buffer.get_bytes()});
+}
+
+template <class Predicate>
+void RequestGate::release_requests(Predicate is_selected) {
+  const std::scoped_lock lock{mutex_};
+  std::deque<std::string> selected_requests;
+  std::deque<std::string> requests = std::exchange(held_requests_, {});
+  for (std::string& request : std::views::reverse(requests))
+    (is_selected(request) ? selected_requests : held_requests_).push_front(std::move(request));
+  std::ranges::move(selected_requests, std::back_inserter(released_requests_));
+  update_flags();
+}
+
+void RequestGate::release_own_requests() {
+  std::set<std::uint64_t> written_back_nodes;
+  release_requests([&](const std::string& request) {
+    const fuse_in_header header = get_header(request);
+    if (header.opcode == FUSE_WRITE) {
+      if (is_writeback(std::span{request}.subspan(sizeof header))) written_back_nodes.insert(header.nodeid);
+      return written_back_nodes.contains(header.nodeid);
+    }
+    return header.opcode == FUSE_NOTIFY_REPLY ||
+           (header.pid != 0 && is_own_thread(static_cast<pid_t>(header.pid)));
+  });
+}
+
+// Only the waits for file locks end at an interrupt.
+void RequestGate::release_bounded_requests() {
+  release_requests([](const std::string& request) {
+    const std::uint32_t opcode = get_header(request).opcode;
+    return opcode != FUSE_SETLKW && opcode != FUSE_INTERRUPT;
+  });
+}
+
+std::vector<std::string> RequestGate::list_held_requests() {
+  const std::scoped_lock lock{mutex_};
+  return {held_requests_.begin(), held_requests_.end()};
+}
+
+}  // namespace fieldlock::mount
