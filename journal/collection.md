@@ -18,6 +18,9 @@ Three SPIN models (`models/collection.pml`, `backup_markers.pml`, `store_token.p
 | The same, and a refused release writes the marker again (the review's rule) | Two releases at once: one finds no dependent and erases the pins, the other finds the marker of a restore that is being refused, and writes the backup's marker again. A later restore accepts a backup without contents. `REWRITE_MARKER` finds it in 8 steps |
 | **Each release writes a marker of its own**, and the backup's marker goes only after the pins | No marker is ever written again. A killed release blocks restores until it is repeated, which loses nothing |
 
+A release that was killed just as a restore overtook it could not be repeated, because the backup now had a dependent, so its marker stayed for ever. Deleting such markers in a refused release is unsafe: their command may only be
+paused (`WITHDRAW_WITHOUT_VERDICT`). A second marker that the release writes and then checks the first would only narrow the window. So the release and whoever withdraws it both claim one verdict exclusively.
+
 The design wrote the backup's marker before the pins. But a leader must stop at a marker for which it has no pin, so every backup would have paused the collection. The marker now follows the pins.
 
 ## A clone of a clone
@@ -33,6 +36,12 @@ C still refers to A's objects. Now a restored cluster and each of its backups re
 | A token for each shard | The same fault, with 4 requests and a commit for each shard and pass |
 | Bind the token to the servers' addresses | Misses a copy that is started on the same ports, which is how people test one |
 | **The token also records the inode number and birth time of each server's data directory** | A copy of the files never deletes. One unchanged server vouches for the others, so servers can be rebuilt or moved one at a time. A move of all at once needs `store adopt`, and only leaks until then |
+| **And the identities of the disk and of the machine** | A copy of the block devices is on another disk or another machine, so it never deletes either. Without a network card the boot id stands in, so a doubt leaks and never loses |
+| Require a confirmation after every stop of all servers | It would cover perfect clones too, but each power cut would stop all deletions until somebody typed a command, which operators would put into the start script, and so into the clone |
+
+A clone of virtual machines with the same MAC addresses and serial numbers remains, and has no fix: if the original stays stopped, every input of the clone equals that of the restarted original, which must delete. The original
+cannot return wrong bytes then. Neither cluster can overwrite an object, and the clone deletes only names that it will never write, so a name that the original refers to has its bytes or none.
+A stopped source is likewise indistinguishable from a destroyed one, so `store adopt` demands `--destroy-other-cluster`.
 
 The first version examined the `data_directory` of `server.toml`, which is relative to that file, and ignored the error, so every server had the same location. The simulator could not show that; a test that copies a real directory did.
 

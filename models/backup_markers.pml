@@ -13,6 +13,7 @@ hidden byte inherited_objects_exist, marked_backup_is_whole, source_keeps_its_ob
 byte dependents;
 bool has_pin = true, has_marker = true;
 byte release_markers;  /* A bit for each release. */
+byte proceeding_releases, withdrawn_releases;  /* Their verdicts. */
 byte release_step[2];
 
 mtype = { absent, registered, checked, serving, refused, retired };
@@ -47,12 +48,21 @@ inline check_users() {
 #define WITHDRAW_STEP 4
 #endif
 #define REFUSED_STEP 9
+#ifdef WITHDRAW_WITHOUT_VERDICT
+#define IS_WITHDRAWN(index) false
+#else
+#define IS_WITHDRAWN(index) (withdrawn_releases & (1 << index))
+#endif
 
 #define RELEASE_STEPS(index) \
-  :: d_step { release_step[index] == ANNOUNCE_STEP -> ANNOUNCE(index); release_step[index]++ } \
+  :: d_step { release_step[index] == ANNOUNCE_STEP -> ANNOUNCE(index); withdrawn_releases = withdrawn_releases & ~(1 << index); release_step[index]++ } \
   :: d_step { release_step[index] == LIST_STEP -> release_step[index] = (dependents == 0 -> LIST_STEP + 1 : REFUSED_STEP) } \
   :: d_step { release_step[index] == REFUSED_STEP -> WITHDRAW(index); release_step[index] = 0; check_users() } \
-  :: d_step { release_step[index] == 2 -> has_pin = false; release_step[index]++; check_users() } \
+  :: d_step { release_step[index] == 2 && IS_WITHDRAWN(index) -> release_step[index] = REFUSED_STEP } \
+  :: d_step { release_step[index] == 2 && !IS_WITHDRAWN(index) -> proceeding_releases = proceeding_releases | (1 << index); \
+       has_pin = false; release_step[index]++; check_users() } \
+  :: d_step { (release_markers & ~proceeding_releases & (1 << index)) -> withdrawn_releases = withdrawn_releases | (1 << index); \
+       release_markers = release_markers & ~(1 << index); check_users() } \
   :: d_step { release_step[index] == DELETE_STEP -> has_marker = false; release_step[index]++ } \
   :: d_step { release_step[index] == WITHDRAW_STEP -> release_markers = 0; release_step[index]++; check_users() }
 

@@ -16,6 +16,7 @@ struct StoreArguments : JobArguments {
   std::uint64_t id = 0;  ///< Of a backup or an epoch.
   std::string dependent;
   bool may_release_later_backups = false;
+  bool may_destroy_other_cluster = false;
 };
 
 std::string_view get_state_name(BackupState state) {
@@ -125,6 +126,15 @@ int run_status(const StoreArguments& /*arguments*/, const Invocation& invocation
 }
 
 int run_adopt(const StoreArguments& arguments, const Invocation& invocation) {
+  if (!arguments.may_destroy_other_cluster) {
+    throw CommandError{
+        fmt::format("after an adoption, this cluster deletes objects that any other cluster with epoch {} "
+                    "needs. One that is "
+                    "only stopped, or cut off from the store, cannot be detected, and would lose the "
+                    "contents of its files "
+                    "for good. If none will ever run again, repeat the command with --destroy-other-cluster",
+                    format_id(arguments.id))};
+  }
   if (!arguments.is_quiet)
     fmt::print(stderr, "Watching the store for {} s, for a running cluster with that epoch.\n",
                adoption_silence / 1s);
@@ -204,9 +214,11 @@ void add_store_commands(CommandLine& command_line) {
   add_command({"sweep", "Commands", "Delete the objects of failed uploads now", "store sweep"}, run_sweep,
               define_nothing);
   add_command({"adopt", "Commands", "Take over the objects of a cluster that will never run again",
-               "store adopt 0123456789abcdef"},
+               "store adopt 0123456789abcdef --destroy-other-cluster"},
               run_adopt, [](const Command& command, StoreArguments& arguments) {
                 add_id_argument(command, arguments, "EPOCH", "Of that cluster, from `store status`");
+                command.add_flag("--destroy-other-cluster", arguments.may_destroy_other_cluster,
+                                 "Confirm that it may lose the contents of its files");
                 command.add_flag("--release-later-backups", arguments.may_release_later_backups,
                                  "Release its backups that are later than the restored one");
               });

@@ -129,7 +129,8 @@ add_model_test(backup_markers verified)
 add_model_test(backup_markers verified ADOPTION)
 add_broken_variants(backup_markers inherited_objects_exist
   LIST_BEFORE_ANNOUNCEMENT CHECK_BEFORE_REGISTRATION READ_MARKER_FIRST UNREGISTERED_BACKUP REGISTER_WITH_PARENT_ONLY)
-add_broken_variants(backup_markers marked_backup_is_whole REWRITE_MARKER WITHDRAW_BEFORE_DELETION)
+add_broken_variants(backup_markers marked_backup_is_whole REWRITE_MARKER WITHDRAW_BEFORE_DELETION
+                    WITHDRAW_WITHOUT_VERDICT)
 add_model_test(backup_markers source_keeps_its_objects ADOPTION IGNORE_HEARTBEAT)
 add_model_test(backup_markers source_keeps_its_objects ADOPTION CHECK_HEARTBEAT_ONCE)
 add_model_test(backup_markers later_backup_is_whole ADOPTION COUNT_OPEN_PIN)

@@ -11,6 +11,10 @@ namespace {
 
 constexpr ShardId root_shard = get_home_shard(root_inode);
 
+/// The values of a verdict marker.
+constexpr std::uint64_t proceeds_verdict = 1;
+constexpr std::uint64_t withdrawn_verdict = 2;
+
 }  // namespace
 
 Task<OrError<>> BackupRegistry::load_status() {
@@ -152,7 +156,10 @@ Task<OrError<>> BackupRegistry::check_no_dependents(BackupId backup) {
 Task<OrError<>> BackupRegistry::release_backup(BackupId backup, NamespaceEpoch epoch) {
   // The first check writes nothing, so that an interruption cannot block the restores of a needed backup.
   OrError<> result = co_await check_no_dependents(backup);
-  if (!result) co_return result;
+  if (!result) {
+    std::ignore = co_await withdraw_releases(backup, epoch);
+    co_return result;
+  }
   const std::string release_name = make_release_marker_name(epoch, backup, session_.draw_id());
   result = describe_failure(co_await write_marker(store_, release_name));
   if (result) result = co_await check_no_dependents(backup);
@@ -160,13 +167,31 @@ Task<OrError<>> BackupRegistry::release_backup(BackupId backup, NamespaceEpoch e
     std::ignore = co_await store_.delete_object(release_name);
     co_return result;
   }
-  result = co_await visit_shards(/*is_root_first=*/false, [&](ShardId shard) -> Task<OrError<>> {
-    co_return transform_value(co_await session_.call_shard(shard, ErasePinRequest{backup}),
-                              [](std::monostate) {});
-  });
+  const auto verdict = co_await claim_marker(store_, make_verdict_name(release_name), proceeds_verdict);
+  if (verdict != proceeds_verdict) {
+    result = std::unexpected(verdict ? "another command has withdrawn the release" : verdict.error().message);
+  } else {
+    result = co_await visit_shards(/*is_root_first=*/false, [&](ShardId shard) -> Task<OrError<>> {
+      co_return transform_value(co_await session_.call_shard(shard, ErasePinRequest{backup}),
+                                [](std::monostate) {});
+    });
+  }
   if (result) result = co_await delete_markers(backup, epoch);
   if (!result) result.error() += "; repeat the command to finish the release";
   co_return result;
+}
+
+Task<StoreResult<>> BackupRegistry::withdraw_releases(BackupId backup, NamespaceEpoch epoch) {
+  const StoreResult<EpochMarkers> markers = co_await list_markers(store_, epoch);
+  if (!markers) co_return std::unexpected(markers.error());
+  std::vector<std::string> names;
+  for (const auto& [released_backup, name] : markers->release_names) {
+    if (released_backup != backup) continue;
+    // The verdict stays until the backup's end, because the marker's command may only be paused.
+    const auto verdict = co_await claim_marker(store_, make_verdict_name(name), withdrawn_verdict);
+    if (verdict == withdrawn_verdict) names.push_back(name);
+  }
+  co_return co_await delete_objects(store_, std::move(names));
 }
 
 Task<OrError<>> BackupRegistry::delete_markers(BackupId backup, NamespaceEpoch epoch) {
@@ -179,8 +204,10 @@ Task<OrError<>> BackupRegistry::delete_markers(BackupId backup, NamespaceEpoch e
   }
   const StoreResult<EpochMarkers> markers = co_await list_markers(store_, epoch);
   if (!markers) co_return std::unexpected(markers.error().message);
-  for (const auto& [released_backup, name] : markers->release_names) {
-    if (released_backup == backup) names.push_back(name);
+  for (const auto* names_by_backup : {&markers->verdict_names, &markers->release_names}) {
+    for (const auto& [released_backup, name] : *names_by_backup) {
+      if (released_backup == backup) names.push_back(name);
+    }
   }
   co_return describe_failure(co_await delete_objects(store_, std::move(names), /*concurrency=*/1));
 }
@@ -193,10 +220,12 @@ Task<OrError<std::string>> BackupRegistry::find_restore_refusal(InheritedEpoch s
   const std::string id = format_id(source.backup);
   const StoreResult<EpochMarkers> markers = co_await list_markers(store_, source.epoch);
   if (!markers) co_return std::unexpected(markers.error().message);
-  if (const auto release = markers->release_names.find(source.backup);
-      release != markers->release_names.end())
-    co_return fmt::format("backup {} is being released, so its contents may be gone (marker {})", id,
-                          release->second);
+  if (markers->release_names.contains(source.backup)) {
+    co_return fmt::format(
+        "backup {0} is being released, so its contents may be gone. If that command was killed, `fieldlock "
+        "backups release {0}` finishes it, or withdraws it if the backup has a dependent",
+        id);
+  }
   // A listing is not atomic, and a release deletes the backup's marker before its own.
   const StoreResult<std::string> marker =
       co_await store_.get_object({.name = make_backup_marker_name(source.epoch, source.backup)});

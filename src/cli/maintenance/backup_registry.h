@@ -59,6 +59,8 @@ class BackupRegistry {
   Task<OrError<>> add_dependent(Lineage lineage, std::string dependent);
   Task<OrError<>> check_no_dependents(BackupId backup);
   /// Deletes the markers that remain of a backup without pins.
+  /// Deletes the markers of the releases of `backup` that have not begun to erase pins, and stops those.
+  Task<StoreResult<>> withdraw_releases(BackupId backup, NamespaceEpoch epoch);
   Task<OrError<>> delete_markers(BackupId backup, NamespaceEpoch epoch);
   /// Returns why the backup of `source` cannot be restored, or an empty string. An error is one of the store.
   Task<OrError<std::string>> find_restore_refusal(InheritedEpoch source);

@@ -56,6 +56,10 @@ std::string make_heartbeat_name(NamespaceEpoch epoch, std::uint64_t leader, std:
   return fmt::format("{}heartbeat.{}.{}", make_epoch_prefix(epoch), format_id(leader), format_id(number));
 }
 
+std::string make_probe_name(ServerId server) {
+  return fmt::format("{}probe.{}", marker_prefix, format_id(std::to_underlying(server)));
+}
+
 std::string make_successor_name(NamespaceEpoch epoch) { return make_epoch_prefix(epoch) + "successor"; }
 
 std::string make_backup_marker_name(NamespaceEpoch epoch, BackupId backup) {
@@ -64,6 +68,10 @@ std::string make_backup_marker_name(NamespaceEpoch epoch, BackupId backup) {
 
 std::string make_release_marker_name(NamespaceEpoch epoch, BackupId backup, std::uint64_t nonce) {
   return fmt::format("{}release.{}.{}", make_epoch_prefix(epoch), format_id(backup), format_id(nonce));
+}
+
+std::string make_verdict_name(std::string release_name) {
+  return release_name.replace(release_name.rfind('/') + 1, std::string_view{"release"}.size(), "verdict");
 }
 
 Task<StoreResult<EpochMarkers>> list_markers(ObjectStore& store, NamespaceEpoch epoch) {
@@ -78,6 +86,8 @@ Task<StoreResult<EpochMarkers>> list_markers(ObjectStore& store, NamespaceEpoch 
     if (const auto backup = parse_id(leaf, "backup.")) markers.backups.insert(BackupId{*backup});
     if (const auto backup = parse_id(leaf, "release."))
       markers.release_names.emplace(BackupId{*backup}, name);
+    if (const auto backup = parse_id(leaf, "verdict."))
+      markers.verdict_names.emplace(BackupId{*backup}, name);
     if (leaf == "successor") markers.has_successor = true;
   }
   co_return markers;

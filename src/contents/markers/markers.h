@@ -8,9 +8,11 @@
 //   EPOCH/successor              holds the epoch that has adopted this one
 //   EPOCH/backup.ID              the backup's objects are pinned
 //   EPOCH/release.ID.NONCE       a command may be erasing the backup's pins
+//   EPOCH/verdict.ID.NONCE       holds whether that command may erase them, or was withdrawn
 //   dependents/ID.cluster.EPOCH  a restored cluster needs the backup
 //   dependents/ID.backup.OTHER   a backup of such a cluster needs it
 //   bases/EPOCH.NAMESPACE        the store is the frozen data directory of that cluster
+//   probe.SERVER                 a server with this id tests whether it can write the store
 
 #include <cstdint>
 #include <map>
@@ -34,10 +36,13 @@ inline constexpr std::string_view marker_prefix = "objects/markers/";
 [[nodiscard]] std::string make_token_name(NamespaceEpoch epoch, std::uint64_t sequence);
 [[nodiscard]] std::string make_heartbeat_name(NamespaceEpoch epoch, std::uint64_t leader,
                                               std::uint64_t number);
+[[nodiscard]] std::string make_probe_name(ServerId server);
 [[nodiscard]] std::string make_successor_name(NamespaceEpoch epoch);
 [[nodiscard]] std::string make_backup_marker_name(NamespaceEpoch epoch, BackupId backup);
 [[nodiscard]] std::string make_release_marker_name(NamespaceEpoch epoch, BackupId backup,
                                                    std::uint64_t nonce);
+/// Returns the name of the verdict on the release marker `release_name`.
+[[nodiscard]] std::string make_verdict_name(std::string release_name);
 
 struct EpochMarkers {
   std::set<std::uint64_t> token_sequences;
@@ -45,6 +50,7 @@ struct EpochMarkers {
   bool has_successor = false;
   std::set<BackupId> backups;
   std::multimap<BackupId, std::string> release_names;
+  std::multimap<BackupId, std::string> verdict_names;
 
   [[nodiscard]] std::uint64_t get_latest_token_sequence() const {
     return token_sequences.empty() ? 0 : *token_sequences.rbegin();

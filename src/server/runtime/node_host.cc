@@ -1,11 +1,5 @@
 #include "server/runtime/node_host.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <xxhash.h>
-
-#include <array>
-
 #include <algorithm>
 #include <cstdlib>
 
@@ -13,6 +7,7 @@
 #include "common/base/thread_placement.h"
 #include "common/net/random_seed.h"
 #include "server/runtime/build_version.h"
+#include "server/runtime/server_location.h"
 #include "server/runtime/thread_plan.h"
 
 namespace fieldlock {
@@ -30,13 +25,7 @@ CollectionOptions make_collection_options(const ServerConfig& config,
                                           const std::filesystem::path& data_directory) {
   CollectionOptions options;
   options.pass_interval = std::min<Duration>(options.pass_interval, config.content_retention_ms * 1ms / 5);
-  // Without a birth time, its fields stay zero.
-  struct statx status{};
-  check(::statx(AT_FDCWD, data_directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) == 0,
-        "the data directory, which this process has locked, can be examined");
-  const std::array<std::uint64_t, 3> identity{
-      status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
-  options.server_location = XXH3_64bits(identity.data(), sizeof(identity));
+  options.server_location = compute_server_location(data_directory);
   return options;
 }
 

@@ -82,7 +82,10 @@ TEST_P(StoreMaintenance, ARestoreHasTheBackupsBytesAndTheStoreEndsEmpty) {
   expect_files(*clone);
   EXPECT_EQ(run_report(*clone, {"scrub", "--objects"}).at("verified_object_count"), 2);
   put_file(*clone, "/block", "short");
-  EXPECT_THAT(clone->run_cli({"store", "adopt", source_epoch}).standard_error, HasSubstr("is running"));
+  EXPECT_THAT(clone->run_cli({"store", "adopt", source_epoch}).standard_error,
+              HasSubstr("repeat the command with --destroy-other-cluster"));
+  EXPECT_THAT(clone->run_cli({"store", "adopt", source_epoch, "--destroy-other-cluster"}).standard_error,
+              HasSubstr("is running"));
   EXPECT_TRUE(source->run_cli({"cat", "--uid", "0", "/block"}).standard_output == std::string(200'000, 'n'));
   const std::string dependent =
       "cluster." + run_report(*clone, {"store", "status"}).at("epoch").get<std::string>();

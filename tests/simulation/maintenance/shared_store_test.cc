@@ -242,6 +242,40 @@ TEST_F(SharedStoreTest, AnInterruptedReleaseBlocksRestoresAndCanBeRepeated) {
   EXPECT_THAT(source.list_backups(), IsEmpty());
 }
 
+TEST_F(SharedStoreTest, ARefusedReleaseWithdrawsAnInterruptedOneThatARestoreHasOvertaken) {
+  const StoreCluster::Backup backup = source.take_backup();
+  const std::string dependent_name = make_dependent_marker_name(backup.id, name_dependent(NamespaceEpoch{7}));
+  bucket.on_request = [&](const StoreRequest& request) {
+    if (const auto* put = std::get_if<PutRequest>(&request);
+        put == nullptr || !put->name.contains("release."))
+      return;
+    bucket.objects[dependent_name];
+    source.world.schedule(0s, [&] { source.operator_process->crash(); });
+  };
+  ASSERT_NE(source.release_backup(backup), "");
+  bucket.on_request = nullptr;
+  EXPECT_THAT(StoreCluster(2, bucket, get_options()).restore_backup(backup), HasSubstr("is being released"));
+  EXPECT_THAT(source.release_backup(backup), HasSubstr("is needed by"));
+  StoreCluster clone{3, bucket, get_options()};
+  ASSERT_EQ(clone.restore_backup(backup), "");
+  clone.expect_files();
+}
+
+TEST_F(SharedStoreTest, AWithdrawnReleaseErasesNoPin) {
+  const StoreCluster::Backup backup = source.take_backup();
+  bucket.on_request = [&](const StoreRequest& request) {
+    if (const auto* put = std::get_if<PutRequest>(&request); put != nullptr && put->name.contains("verdict."))
+      bucket.objects[put->name] = format_id(2);
+  };
+  EXPECT_THAT(source.release_backup(backup), HasSubstr("has withdrawn the release"));
+  bucket.on_request = nullptr;
+  remove_everything(source);
+  EXPECT_THAT(select_objects(bucket), testing::Not(IsEmpty()));
+  ASSERT_EQ(source.release_backup(backup), "");
+  EXPECT_THAT(select_objects(bucket, std::string{marker_prefix} + format_id(source.epoch) + "/verdict."),
+              IsEmpty());
+}
+
 TEST_F(SharedStoreTest, ACopyOfTheFilesNeverDeletesEvenWhileTheOriginalIsStopped) {
   const StoreCluster::Backup backup = source.take_backup();
   source.write_files("/unpinned");

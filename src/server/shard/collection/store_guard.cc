@@ -24,8 +24,9 @@ std::string describe_foreign_ownership(StoreOwnership ownership, NamespaceEpoch 
   return fmt::format(
       "No object is deleted, because {}. If this is a copy, stop it and use a restore instead. If no other "
       "copy of this cluster will ever run, run: fieldlock store adopt {}",
-      ownership == StoreOwnership::moved ? "the data directories of all servers were copied or moved"
-                                         : "a copy or a later state of this cluster has used the store",
+      ownership == StoreOwnership::moved
+          ? "the data directories of all servers were copied or moved to other hardware"
+          : "a copy or a later state of this cluster has used the store",
       format_id(epoch));
 }
 
