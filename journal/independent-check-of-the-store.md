@@ -22,9 +22,9 @@ Each part was also read by a model that had not written it.
 | Adjacent punches over a base ended in `EFBIG` | Fixed |
 | `SEEK_DATA` hung beside a lost lease | Fixed |
 | An upload that was denied for 60 s discarded its buffer | Fixed |
-| A `stat` of a closed file shows the discarded size during the recall of a lost lease | Open |
+| A `stat` of a closed file shows the discarded size during the recall of a lost lease | Fixed: it used the local state without showing it the servers' size group. A refresh during a doomed commit had the same fault |
 | A write to another user's setuid file can fail after it has applied, and the next append can then overwrite it | Open; the write fails visibly |
-| A killed `backups release` can leave a marker that blocks restores of that backup | Open; the error names the marker |
+| A killed `backups release` can leave a marker that blocks restores of that backup | Fixed by [verdicts](collection.md#releasing-a-backup-beside-a-restore) |
 | The simulator's handle key is a constant, so no test notices a key that a failover loses | Open |
 
 ## An earlier prototype

@@ -93,7 +93,7 @@ ContentFile::Relation ContentFile::observe_size_group(const SizeGroup& size) {
       (summary.generation > generation_ || (summary.generation == generation_ && !summary.has_writer))) {
     if (!publisher_.is_committing()) {
       lose_lock(describe_lost_changes(inode_, {Status::lock_lost}));
-    } else if (summary.version > summary_.version) {
+    } else if (summary.version > summary_.version || publisher_.has_changes()) {
       return Relation::undecided;
     }
   }

@@ -68,8 +68,12 @@ FileResult<std::optional<FileState>> LeasedFile::get_attributes(const Caller& ca
       // `published` may precede a commit of this mount.
       const FileState local_state = contents_->get_state();
       if (local_state.has_unpublished_changes || local_state.lease_mode == LeaseMode::exclusive ||
-          release_time_ >= caller.start_time)
-        state = local_state;
+          release_time_ >= caller.start_time) {
+        // It may also show that the lease is lost, and with it the changes.
+        const PendingHandle reader{*this, Credentials{last_credentials_}, /*is_writable=*/false};
+        state = check_result(
+            call.run_unlocked([&] { return contents_->refresh(published, call.get_options()); }));
+      }
     }
     // A discard would also hit the reply to the restoration.
     call.wait_until([&] { return !restoring_thread_id_; });

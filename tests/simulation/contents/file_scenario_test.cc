@@ -315,6 +315,23 @@ TEST(FileScenarioTest, AWriterPausedAtAnyStepLosesNothingThatItAcknowledged) {
   EXPECT_GT(failure_count, 3U);
 }
 
+TEST(FileScenarioTest, ARefreshDuringADoomedCommitDoesNotShowItsSize) {
+  FileScenario scenario;
+  const OpenFile writer = scenario.create();
+  const OpenFile rival = scenario.open(scenario.second, writer.inode, true);
+  EXPECT_TRUE(scenario.call(writer, &OpenFile::write, 0, make_bytes(1000)));
+  scenario.bucket.faults.is_paused = true;
+  scenario.first.spawn([&]() -> Task<> { EXPECT_FALSE(co_await writer.flush()); });
+  scenario.world.run_for(100ms);
+  scenario.first.get_process().pause(10s);
+  EXPECT_TRUE(
+      scenario.run_task(scenario.second, [&] { return rival.file->acquire_lease(LeaseMode::exclusive); }));
+  const SizeGroup published = scenario.get_size_group(writer.inode);
+  scenario.world.schedule(12s, [&] { scenario.bucket.faults.is_paused = false; });
+  EXPECT_EQ(scenario.run_task(scenario.first, [&] { return writer.file->refresh(published); }).value().size,
+            0U);
+}
+
 TEST(FileScenarioTest, OnlyTheHandlesThatWereOpenAtALossFail) {
   FileScenario scenario;
   const OpenFile writer = scenario.create();

@@ -404,6 +404,13 @@ TEST_F(CachedFileTest, StatReturnsTheTrueSizeAndLeavesTheSentinel) {
   EXPECT_EQ(file_->get_entry_size(make_caller()), distant_sentinel);
 }
 
+TEST_F(CachedFileTest, StatOfAClosedFileDoesNotShowTheSizeOfDiscardedWrites) {
+  const HandleId handle = open_file("aa", O_WRONLY);
+  file_->close_handle(handle);
+  set_state(&HostState::discarded_size, 100);
+  EXPECT_EQ(file_->get_attributes(make_caller(), std::nullopt, {.size = 2}).value()->size, 2);
+}
+
 TEST_F(CachedFileTest, SeekEndRestoresTheSize) {
   const HandleId handle = open_file("aa", O_WRONLY);
   change_elsewhere("aabb");

@@ -43,6 +43,8 @@ struct HostState {
   // The contents.
   std::string bytes;
   LeaseMode lease_mode = LeaseMode::none;
+  /// The size of buffered changes whose lease is lost, until a refresh finds that.
+  std::optional<std::uint64_t> discarded_size;
   bool grants_leases = true;
   bool has_buffer_space = true;
   bool is_read_delayed = false;
@@ -210,8 +212,11 @@ class FakeHost final : public Kernel {
     void close_handle(HandleId /*handle*/) override {}
     [[nodiscard]] FileResult<> check_handle(HandleId /*handle*/) const override { return {}; }
     [[nodiscard]] FileState get_state() const override {
-      return host_.access_state(
-          [](const HostState& state) { return FileState{state.lease_mode, state.bytes.size()}; });
+      return host_.access_state([](const HostState& state) {
+        return FileState{.lease_mode = state.lease_mode,
+                         .size = state.discarded_size.value_or(state.bytes.size()),
+                         .has_unpublished_changes = state.discarded_size.has_value()};
+      });
     }
     void request_lease(LeaseMode mode) override {
       host_.add_event("request");
@@ -224,6 +229,7 @@ class FakeHost final : public Kernel {
     FileResult<FileState> refresh(const std::optional<SizeGroup>& /*known*/,
                                   const WaitOptions& /*wait*/) override {
       host_.add_event("refresh");
+      host_.access_state([](HostState& state) { state.discarded_size.reset(); });
       return get_state();
     }
     FileResult<ByteSlices> read(std::uint64_t offset, std::size_t length,
