@@ -19,6 +19,11 @@ commands block, and a directory on NFS can hang in any system call. Only servers
 A 404 counts as an absent object only with the code `NoSuchKey`, and a listing that does not parse is an error. Both would otherwise let a proxy's
 error page look like an empty store. Messages omit the service's own text, which can quote the key id.
 
+## A server that alone cannot write
+
+It kept its shards, so every `close` of their files waited. Probing all the time would cost 8 PUTs a second on 16 idle servers. A leader that resigns at a failed PUT would pass its shards around during an outage of the whole
+store. So a failed or stalled PUT starts probes, three failures make the peers probe too, and a majority whose probes succeed degrades the server, like a slow one.
+
 ## Failures and wrong guesses
 
 - The first version checked an idle connection with `MSG_PEEK` before reusing it, and took that to be enough. MinIO closes a connection after a 412 without

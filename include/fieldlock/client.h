@@ -80,8 +80,8 @@ struct ServerReport {
   bool is_disk_full = false;            ///< Its writes wait for disk space, or are about to.
   bool is_out_of_space = false;  ///< It refuses growth with ENOSPC, because too few servers have disk space.
   bool is_rebuilding = false;    ///< It has discarded damaged data, and has not yet copied all its shards.
-  /// Why it hands its shards and sessions to other servers: slow_round_trips, slow_reads, slow_syncs, demoted
-  /// or stopping. Empty if it does not.
+  /// Why it hands its shards and sessions to other servers: slow_round_trips, slow_reads, slow_syncs,
+  /// store_unwritable, demoted or stopping. Empty if it does not.
   std::string degradation;
   std::uint32_t protocol_version = 0;  ///< The latest that its build has; 0 if it did not answer.
 

@@ -11,10 +11,14 @@ enum class Degradation : std::uint8_t {
   slow_round_trips,
   slow_reads,
   slow_syncs,
+  store_unwritable,
   demoted,
   stopping,
   last = stopping,
 };
+
+/// What a server's probes of the content store have shown.
+enum class StoreAccess : std::uint8_t { unknown, working, failing, last = failing };
 
 /// Returns an empty string for Degradation::none.
 constexpr std::string_view get_degradation_name(Degradation degradation) {
@@ -27,6 +31,8 @@ constexpr std::string_view get_degradation_name(Degradation degradation) {
       return "slow_reads";
     case Degradation::slow_syncs:
       return "slow_syncs";
+    case Degradation::store_unwritable:
+      return "store_unwritable";
     case Degradation::demoted:
       return "demoted";
     case Degradation::stopping:

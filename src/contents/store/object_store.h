@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -33,6 +34,13 @@ class ObjectStore {
   /// Permits the creation of an object of exactly `size` bytes, and no overwrite.
   [[nodiscard]] virtual RequestSignature sign_put(std::string_view name, std::uint64_t size) = 0;
 
+  // These are thread-safe.
+
+  /// Notes that a PUT has failed or stalled.
+  void report_failure() { has_failure_report_ = true; }
+  /// Returns whether report_failure was called since the previous call.
+  [[nodiscard]] bool take_failure_report() { return has_failure_report_.exchange(false); }
+
  protected:
   using ReplyHandler = std::move_only_function<void(StoreResult<StoreReply>)>;
 
@@ -43,6 +51,8 @@ class ObjectStore {
  private:
   template <class Value>
   Future<StoreResult<Value>> send_request(StoreRequest request, Value (*select_value)(StoreReply&&));
+
+  std::atomic<bool> has_failure_report_ = false;
 };
 
 }  // namespace fieldlock

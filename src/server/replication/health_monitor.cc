@@ -88,7 +88,8 @@ HealthReport HealthMonitor::make_report(ServerId receiver) {
           .sync_age = environment_.journal.get_sync_age(),
           .degradation = environment_.degradation,
           .is_awaiting_degradation = is_awaiting_degradation_,
-          .verdict = health.verdict};
+          .verdict = health.verdict,
+          .store_access = store_access_};
 }
 
 void HealthMonitor::end_period() {
@@ -108,9 +109,11 @@ void HealthMonitor::end_period() {
 }
 
 Degradation HealthMonitor::judge_server(ServerId server) const {
+  const ServerHealth& health = servers_.at(server);
+  if (health.report.store_access == StoreAccess::failing && store_access_ == StoreAccess::working)
+    return Degradation::store_unwritable;
   const Duration limit = options_.slow_round_trip;
   if (limit == Duration{}) return Degradation::none;
-  const ServerHealth& health = servers_.at(server);
   const auto is_outlier = [&](LatencyWindow ServerHealth::* window, Duration min_latency) {
     if ((health.*window).count_periods_above(min_latency) < min_slow_period_count) return false;
     const std::optional<Duration> median = find_median(window, server);
@@ -198,6 +201,12 @@ void HealthMonitor::update_slowness() {
 void HealthMonitor::set_demoted(bool is_demoted) {
   is_demoted_ = is_demoted;
   publish_degradation();
+}
+
+bool HealthMonitor::has_peer_without_store() const {
+  return std::ranges::any_of(servers_, [&](const auto& element) {
+    return is_heard_peer(element.first) && element.second.report.store_access == StoreAccess::failing;
+  });
 }
 
 void HealthMonitor::begin_stop() {

@@ -43,6 +43,8 @@ class HealthMonitor {
   [[nodiscard]] HealthReport make_report(ServerId receiver);
 
   void set_demoted(bool is_demoted);
+  void set_store_access(StoreAccess access) { store_access_ = access; }
+  [[nodiscard]] bool has_peer_without_store() const;
   void begin_stop();
   void add_metrics(ReplicationMetrics& metrics) const;
 
@@ -86,6 +88,7 @@ class HealthMonitor {
   TimePoint period_end_;
   Duration read_latency_{};
   Degradation slowness_ = Degradation::none;  ///< It lasts through the probation.
+  StoreAccess store_access_ = StoreAccess::unknown;
   bool is_awaiting_degradation_ = false;
   bool is_demoted_ = false;
   bool is_stopping_ = false;

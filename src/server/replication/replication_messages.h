@@ -34,6 +34,7 @@ struct HealthReport {
   Degradation degradation = Degradation::none;
   bool is_awaiting_degradation = false;     ///< The sender is slow, but too many others are degraded.
   Degradation verdict = Degradation::none;  ///< The sender's opinion of the receiver.
+  StoreAccess store_access = StoreAccess::unknown;
 };
 
 /// Sent to the StatusPeers in each heartbeat interval, and when the sender's leaderships change.

@@ -228,6 +228,8 @@ class Replicator::Components {
   [[nodiscard]] std::string make_stop_record() const { return clean_restart_.make_record(); }
 
   void set_demoted(bool is_demoted) { health_.set_demoted(is_demoted); }
+  void set_store_access(StoreAccess access) { health_.set_store_access(access); }
+  [[nodiscard]] bool has_peer_without_store() const { return health_.has_peer_without_store(); }
 
   void request_membership_change(const MembershipChange& change) {
     if (ShardReplica* replica = find_replica(context_.cluster_map.get_membership_group()))
@@ -611,6 +613,10 @@ bool Replicator::is_stop_record_complete() const { return components_->is_stop_r
 std::string Replicator::make_stop_record() const { return components_->make_stop_record(); }
 
 void Replicator::set_demoted(bool is_demoted) { components_->set_demoted(is_demoted); }
+
+void Replicator::set_store_access(StoreAccess access) { components_->set_store_access(access); }
+
+bool Replicator::has_peer_without_store() const { return components_->has_peer_without_store(); }
 
 void Replicator::request_membership_change(const MembershipChange& change) {
   components_->request_membership_change(change);

@@ -94,6 +94,9 @@ class Replicator {
 
   /// See DemoteCall.
   void set_demoted(bool is_demoted);
+  /// See StoreProber.
+  void set_store_access(StoreAccess access);
+  [[nodiscard]] bool has_peer_without_store() const;
 
   /// Starts `change` if this server leads the membership group and can. The membership shows the outcome.
   void request_membership_change(const MembershipChange& change);

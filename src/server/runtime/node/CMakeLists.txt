@@ -1,1 +1,1 @@
-add_component(node fieldlock_inspection fieldlock_shard fieldlock_session fieldlock_replication fieldlock_maintenance)
+add_component(node fieldlock_inspection fieldlock_shard fieldlock_store_markers fieldlock_session fieldlock_replication fieldlock_maintenance)

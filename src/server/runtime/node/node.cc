@@ -9,6 +9,7 @@
 #include "server/runtime/node/handover.h"
 #include "server/runtime/node/loop_watchdog.h"
 #include "server/runtime/node/server_loop.h"
+#include "server/runtime/node/store_prober.h"
 
 namespace fieldlock {
 namespace {
@@ -33,6 +34,12 @@ NodeOptions complete_options(NodeOptions options) {
   return options;
 }
 
+std::vector<ObjectStore*> list_object_stores(std::span<const LoopHost> hosts) {
+  std::vector<ObjectStore*> stores;
+  for (const LoopHost& host : hosts) stores.push_back(host.object_store);
+  return stores;
+}
+
 }  // namespace
 
 /// Its members and methods belong to the peer loop, except for the elements of `other_states`, `loops` and
@@ -52,7 +59,8 @@ class Node::Components : public LeadershipListener, public Administration, priva
         loops(create_loops(hosts)),
         replicator(context, std::move(storage), *this, options.replication),
         maintenance({context, replicator, store, authorities, loops.front().get_router(),
-                     hosts.front().object_store}) {
+                     hosts.front().object_store}),
+        store_prober(context, replicator, list_object_stores(hosts)) {
     mesh.set_revocation_count(options.cluster_map.membership.revoked_certificates.size());
     mesh.raise_send_version(options.cluster_map.get_versions().server_version);
   }
@@ -265,6 +273,7 @@ class Node::Components : public LeadershipListener, public Administration, priva
   Replicator replicator;
   Inspector inspector{context, options.slow_operations, list_inspected_loops(), replicator};
   MaintenanceService maintenance;
+  StoreProber store_prober;
   TaskScope reports;
 
  private:

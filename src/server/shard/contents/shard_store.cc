@@ -76,6 +76,7 @@ bool ShardStore::is_closed(Workspace& workspace, const ObjectKey& object) const 
 }
 
 void ShardStore::report_failure(std::string_view message) {
+  store_->report_failure();
   const TimePoint now = context_.scheduler.get_time();
   if (log_warning_ == nullptr || now < next_warning_time_) return;
   next_warning_time_ = now + warning_interval;

@@ -42,7 +42,7 @@ class ShardStore {
   /// Returns whether the store has recently accepted a PUT. It probes the store while callers keep asking.
   [[nodiscard]] bool is_known_writable();
 
-  /// Logs a failure of the store, at most once a minute.
+  /// Starts the server's probes of the store, and logs `message` at most once a minute.
   void report_failure(std::string_view message);
 
  private:
