@@ -276,6 +276,9 @@ fieldlock_status fieldlock_publish(fieldlock_client* client, fieldlock_location 
 fieldlock_status fieldlock_publish_from(fieldlock_client* client, int descriptor, fieldlock_location location,
                                         const fieldlock_new_attributes* attributes, uint32_t flags,
                                         uint64_t* inode, const fieldlock_options* options);
+/// Makes a random name for a file that will be renamed to `final_path`, on the shard of that name. It makes
+/// no call.
+fieldlock_status fieldlock_make_temporary_path(const char* final_path, fieldlock_buffer* path);
 
 /// Flags: FIELDLOCK_SHARED.
 fieldlock_status fieldlock_lock(fieldlock_client* client, fieldlock_location location, uint32_t groups,

@@ -50,7 +50,8 @@ class FileContents {
                                               const CallOptions& options = {});
 
   /// Creates a file with its bytes and attributes, and names it in one step, in place of any non-directory.
-  /// No client sees a part of it. After Status::unknown, Client::resend completes that last step.
+  /// No client sees a part of it. After Status::unknown, Client::resend completes that last step. Up to
+  /// max_published_bytes, the whole call is one PublishFile.
   [[nodiscard]] Result<InodeId> publish(const Location& location, std::string_view bytes,
                                         const PublishOptions& attributes = {},
                                         const CallOptions& options = {});

@@ -19,6 +19,8 @@ inline constexpr std::size_t max_acl_entry_count = 64;
 inline constexpr std::uint32_t max_link_count = 1'000'000'000;
 /// 1 EiB. Byte totals are 64-bit sums of sizes.
 inline constexpr std::uint64_t max_file_size_bytes = std::uint64_t{1} << 60U;
+/// Of PublishFile::bytes. FileContents::publish takes any number.
+inline constexpr std::size_t max_published_bytes = std::size_t{32} * 1024;
 inline constexpr std::size_t max_supplementary_gid_count = 1024;
 inline constexpr std::uint32_t max_fragment_count = 1024;
 inline constexpr std::uint32_t max_list_entry_count = 10'000;

@@ -97,6 +97,21 @@ struct Symlink {
   std::string target;
   std::uint64_t source_tag = 0;  ///< As in Create.
 };
+/// Creates a regular file with its name, attributes and bytes in one commit, in place of any non-directory.
+struct PublishFile {
+  using Reply = InodeReply;
+  Location location;
+  std::string bytes{};        ///< At most max_published_bytes. Any need a cluster with a content store.
+  std::uint64_t size = 0;     ///< If it exceeds the length of `bytes`, a hole follows them.
+  std::uint32_t mode = 0644;  ///< No umask applies.
+  // By default, these are as after a create. The ids need the permission of a chown.
+  std::optional<std::uint32_t> uid{};
+  std::optional<std::uint32_t> gid{};
+  std::optional<std::int64_t> mtime_ns{};
+  std::vector<Xattr> xattrs{};
+  bool no_replace = false;       ///< An existing name gives Status::exists.
+  std::uint64_t source_tag = 0;  ///< As in Create.
+};
 struct Stat {
   using Reply = StatReply;
   Location location;
@@ -269,7 +284,7 @@ struct FinishImport {
 
 using AnyRequest = std::variant<Create, Mkdir, Symlink, Stat, Access, Totals, Chmod, Chown, SetSize, SetTimes,
                                 SetXattr, GetXattr, RemoveXattr, ListXattr, Unlink, Rmdir, Readlink, Rename,
-                                Link, List, Lock, Unlock, Locate, SetAcl, FinishImport, Wait>;
+                                Link, List, Lock, Unlock, Locate, SetAcl, FinishImport, Wait, PublishFile>;
 using AnyReply = std::variant<EmptyReply, InodeReply, StatReply, AccessReply, TotalsReply, GetXattrReply,
                               ListXattrReply, ReadlinkReply, ListReply, LockReply, LocateReply>;
 

@@ -31,6 +31,12 @@ std::string explain_request(const Create& /*create*/) {
   return "type must not be a directory or a symlink, and device_number must be below 2^32";
 }
 
+std::string explain_request(const PublishFile& publish) {
+  if (publish.bytes.size() <= max_published_bytes) return "a name in xattrs is malformed";
+  return fmt::format("bytes has the length {}; it may have {}, and FileContents::publish takes more",
+                     publish.bytes.size(), max_published_bytes);
+}
+
 std::string explain_request(const Access& access) {
   return fmt::format("mask is {}; it must be a sum of 4 (read), 2 (write) and 1 (execute)", access.mask);
 }
@@ -85,6 +91,8 @@ template <class Request>
 std::string explain_status(const Request& request, Status status) {
   if (status != Status::invalid_argument) {
     if constexpr (requires { request.name; }) return explain_xattr_error(request.name, status);
+    if (std::is_same_v<Request, PublishFile> && status == Status::not_supported)
+      return "the cluster has no content store, or an xattr has an unsupported namespace";
     if constexpr (std::is_same_v<Request, SetAcl>) return explain_acl_error(request, status);
     return {};
   }

@@ -1,5 +1,7 @@
 #include "client/mutation_plan.h"
 
+#include <algorithm>
+
 #include "common/base/acl_rules.h"
 #include "common/protocol/permissions.h"
 
@@ -24,6 +26,12 @@ MutationPlan make_plan(const Mkdir& mkdir) {
 }
 MutationPlan make_plan(const Symlink& symlink) {
   return {&symlink.location, SymlinkOperation{symlink.target, symlink.source_tag}};
+}
+MutationPlan make_plan(const PublishFile& publish) {
+  return {&publish.location,
+          PublishOperation{publish.bytes, std::max<std::uint64_t>(publish.size, publish.bytes.size()),
+                           mask_mode(publish.mode), publish.no_replace, normalize_id(publish.uid),
+                           normalize_id(publish.gid), publish.mtime_ns, publish.xattrs, publish.source_tag}};
 }
 MutationPlan make_plan(const Link& link) {
   return {&link.new_location, LinkOperation{.should_replace = link.should_replace}, &link.location};

@@ -21,8 +21,7 @@ bool is_entry_name(std::string_view name) {
 std::string_view get_last_component(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 bool is_entry_operation(const Operation& operation) {
-  return is_one_of<CreateOperation, MkdirOperation, SymlinkOperation, UnlinkOperation, RmdirOperation>(
-      operation);
+  return is_creation(operation) || is_one_of<UnlinkOperation, RmdirOperation>(operation);
 }
 
 Status get_directory_reference_error(const Operation& operation, std::string_view name) {
@@ -93,8 +92,9 @@ Task<Status> MutationResolver::resolve_name(const Location& location, Mutation& 
   const std::string& name = mutation.target.name;
   if (is_directory_reference(name)) co_return get_directory_reference_error(operation, name);
   const auto* create = std::get_if<CreateOperation>(&operation);
-  if (last->has_trailing_slash && create != nullptr && create->type == FileType::file)
-    co_return Status::is_directory;
+  const bool is_regular_file =
+      create != nullptr ? create->type == FileType::file : is_one_of<PublishOperation>(operation);
+  if (last->has_trailing_slash && is_regular_file) co_return Status::is_directory;
   if (name.size() > max_name_bytes) co_return Status::name_too_long;
   if (!last->has_trailing_slash || is_one_of<MkdirOperation, RmdirOperation>(operation)) co_return Status::ok;
 

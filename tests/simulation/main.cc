@@ -128,7 +128,7 @@ int run_command(int argument_count, char** arguments) {
       {"second-process", Variant::second_process}, {"stopped-servers", Variant::stopped_servers},
       {"idle-period", Variant::idle_period},       {"single-user", Variant::single_user},
       {"altered-calls", Variant::altered_calls},   {"acls", Variant::acls},
-      {"gray-failures", Variant::gray_failures}};
+      {"publications", Variant::publications},     {"gray-failures", Variant::gray_failures}};
   std::string variant_name;
   app.add_option("--variant", variant_name, "Add a kind of fault or client")->check(CLI::IsMember(variants));
   CLI11_PARSE(app, argument_count, arguments);

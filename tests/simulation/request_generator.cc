@@ -117,6 +117,22 @@ void RequestGenerator::add_acl_factories() {
   add_required_factory(3, [this] { return Access{draw_inode(), random_.pick({2U, 3U, 6U})}; });
 }
 
+void RequestGenerator::add_publish_factory() {
+  weights_.push_back(20);
+  factories_.emplace_back([this] {
+    using Id = std::optional<std::uint32_t>;
+    PublishFile publish{.location = random_.draw_percent(40) ? draw_existing_file() : draw_file_path(),
+                        .bytes = std::string(random_.pick({0U, 0U, 100U, 300U}), 'p'),
+                        .size = ++value_count_,
+                        .mode = draw_mode(),
+                        .uid = random_.pick<Id>({{}, {}, {}, 1000}),
+                        .gid = random_.pick<Id>({{}, {}, {}, 102}),
+                        .no_replace = random_.draw_percent(30)};
+    if (random_.draw_percent(20)) publish.mtime_ns = static_cast<std::int64_t>(++value_count_);
+    return publish;
+  });
+}
+
 Acl RequestGenerator::draw_acl() {
   if (random_.draw_percent(20)) return {};
   // Most entries permit everything, so that most calls get past their directories.

@@ -16,6 +16,8 @@ class RequestGenerator {
 
   /// Adds requests that set ACLs, and creates with a umask, to those of draw_request.
   void add_acl_factories();
+  /// Adds PublishFile, which needs a content store.
+  void add_publish_factory();
 
   /// Returns the requests that build the initial tree, to be sent in order by root.
   [[nodiscard]] std::vector<AnyRequest> make_setup_requests(std::uint32_t server_count);

@@ -57,6 +57,7 @@ class Simulation {
       NodeOptions node = configuration_.node;
       node.server = static_cast<ServerId>(id);
       servers_.emplace_back(world_, network_, random_.draw_seed(), node, configuration_.disk);
+      if (options.variant == Variant::publications) servers_.back().set_content_store(bucket_);
       if (has_synchronized_wall_clocks()) servers_.back().synchronize_wall_clock();
     }
     for (std::uint32_t index = 0; index < configuration_.client_count; ++index) add_client();
@@ -66,6 +67,7 @@ class Simulation {
     if (options.variant == Variant::single_user)
       workload_->add_handle_workers(clients_.at(single_user_index));
     if (options.variant == Variant::acls) workload_->add_acl_requests();
+    if (options.variant == Variant::publications) workload_->add_publish_requests();
     if (options.has_small_result_limits)
       workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
     // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.
@@ -272,6 +274,8 @@ class Simulation {
   SimulationOptions options_;
   Random random_;
   Configuration configuration_;
+  MemoryBucket bucket_{
+      .faults = {.max_latency = 5ms, .failure_probability = 0.02, .lost_reply_probability = 0.02}};
   World world_;
   Network network_;
   History history_;

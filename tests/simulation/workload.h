@@ -22,6 +22,7 @@ class Workload {
   void add_handle_workers(ClientProcess& reader);
   /// Before `start`.
   void add_acl_requests() { generator_.add_acl_factories(); }
+  void add_publish_requests() { generator_.add_publish_factory(); }
   /// Builds the initial tree, and then starts the workers.
   void start();
   /// Without a predicate, every call that reports an expired result is a failure.

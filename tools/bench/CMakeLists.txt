@@ -1,4 +1,4 @@
-add_component(bench fieldlock_base fieldlock_client fieldlock_config fieldlock_json fieldlock_net)
+add_component(bench fieldlock_base fieldlock_client fieldlock_config fieldlock_content_library fieldlock_json fieldlock_net)
 
 add_executable(fieldlock-bench main.cc)
 target_link_libraries(fieldlock-bench PRIVATE fieldlock_bench fieldlock_config external::allocator link_time_optimization)

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "bench/content_pattern.h"
+
 namespace fieldlock::bench {
 namespace {
 
 constexpr Groups listed_groups = Groups::ownership | Groups::link | Groups::size;
+constexpr std::uint64_t max_read_file_count = 20'000;
 
 std::vector<std::string> get_watched_paths(const Tree& tree) {
   std::vector<std::string> paths{tree.top_path};
@@ -69,7 +72,29 @@ AuditReport Audit::run(bool reads_after_deadline) {
   }
   if (reads_after_deadline) std::this_thread::sleep_for(quiet_time_ + totals_deadline_ - BootClock::now());
   check_recursive_totals();
+  for (std::size_t index = 0; index < context_->tree.sets.size(); ++index) {
+    const DirectorySpec& spec = context_->workload.directories[index];
+    if (!spec.has_contents) continue;
+    for (const auto& copy : context_->tree.sets[index].copies) check_contents(*copy, spec.preload_count);
+  }
   return report_;
+}
+
+void Audit::check_contents(const TrackedDirectory& directory, std::uint64_t preload_count) {
+  const std::uint64_t file_count = std::max(directory.get_index_limit(), preload_count) - preload_count;
+  const std::uint64_t sample_count = std::min(file_count, max_read_file_count);
+  run_in_parallel(sample_count, [&](std::size_t sample_index) {
+    const std::uint64_t index = preload_count + (sample_index * file_count / sample_count);
+    const FileState state = directory.get_file_state(index);
+    if (!state.has_applied(Change::set_first_size) || state.has_started(Change::remove)) return;
+    std::string path;
+    directory.write_file_path(path, {index});
+    const std::string expected = repeat_pattern(path, 0, directory.get_first_size(index));
+    // A set_size can only have extended the file.
+    const bool is_equal = get_or_throw(session_->read_file(path), "reading " + path).starts_with(expected);
+    context_->verifier.record(path,
+                              is_equal ? Violation{} : "the contents differ from those that were published");
+  });
 }
 
 RecursiveTotals Audit::recount_directory(const std::string& path, PoolContents* pool_contents) {

@@ -56,6 +56,8 @@ class Audit {
   /// Returns whether the totals of `path` equal `expected` by the deadline.
   bool wait_for_totals(const std::string& path, const RecursiveTotals& expected);
   void check_recursive_totals();
+  /// Reads an even sample of the files that the run has published with contents.
+  void check_contents(const TrackedDirectory& directory, std::uint64_t preload_count);
 
   const RunContext* context_;
   TimePoint quiet_time_;

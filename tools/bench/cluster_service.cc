@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "bench/service.h"
+#include "fieldlock/file_contents.h"
 
 namespace fieldlock::bench {
 namespace {
@@ -15,9 +16,11 @@ class ClusterSession final : public Session {
   Result<AnyReply> execute(AnyRequest request, const CallOptions& options) override {
     return client_.execute(std::move(request), options);
   }
+  Result<std::string> read_file(const std::string& path) override { return contents_.read(path); }
 
  private:
   Client client_;
+  FileContents contents_{client_};
 };
 
 class ClusterService final : public Service {

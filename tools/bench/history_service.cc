@@ -24,6 +24,8 @@ class HistoryService::RecordingSession final : public Session {
     return service_->write_record(record, inner_->execute(std::move(request), options));
   }
 
+  Result<std::string> read_file(const std::string& path) override { return inner_->read_file(path); }
+
  private:
   [[nodiscard]] HistoryRecord begin_record(const AnyRequest& request, const CallOptions& options) const {
     return {.session = id_,

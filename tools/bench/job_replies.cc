@@ -44,6 +44,8 @@ void JobRunner::end_changes(Status status, TimePoint now) {
   if (!call_.change) return;
   const auto& [file, change] = *call_.change;
   file.directory->end_change(file.name.index, change, get_outcome(status), now);
+  if (call_.step->operation == Metric::publish)
+    file.directory->end_change(file.name.index, Change::set_first_size, get_outcome(status), now);
 }
 
 Violation JobRunner::check_status(Status status) const {
@@ -51,7 +53,7 @@ Violation JobRunner::check_status(Status status) const {
   const Metric operation = call_.step->operation;
   const bool lacks_xattr = status == Status::no_data && operation == Metric::get_xattr;
   const bool is_present = status == Status::ok || lacks_xattr;
-  if (call_.directory == nullptr && operation != Metric::create &&
+  if (call_.directory == nullptr && !is_file_creation(operation) &&
       (is_present || status == Status::not_found)) {
     const FileState after = file_.directory->get_file_state(file_.name.index);
     if (Violation violation = check_presence(file_.name.form, call_.file_before.state, after, is_present))

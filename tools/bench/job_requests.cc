@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "bench/content_pattern.h"
 #include "bench/job_runner.h"
 
 namespace fieldlock::bench {
@@ -78,7 +79,7 @@ bool JobRunner::select_target(const StepSpec& step) {
     path_ = call_.directory->begin_mkdir();
     return true;
   }
-  if (step.operation == Metric::create) {
+  if (is_file_creation(step.operation)) {
     file_ = allocate_file(step.directory,
                           step.target == Target::temporary ? NameForm::temporary : NameForm::final, false);
   } else if (step.target == Target::existing) {
@@ -101,6 +102,8 @@ AnyRequest JobRunner::make_request(const StepSpec& step) {
     case Metric::create:
       begin_change(file_, step.target == Target::temporary ? Change::create_temporary : Change::create);
       return Create{path_, encode_mode(FileType::file, 0)};
+    case Metric::publish:
+      return make_publish(step);
     case Metric::mkdir:
       return Mkdir{path_};
     case Metric::set_size:
@@ -132,6 +135,15 @@ AnyRequest JobRunner::make_request(const StepSpec& step) {
     default:
       return Stat{path_, step.groups};
   }
+}
+
+AnyRequest JobRunner::make_publish(const StepSpec& step) {
+  file_.directory->begin_change(file_.name.index, Change::set_first_size);
+  begin_change(file_, Change::create);
+  const auto size = static_cast<std::uint64_t>(file_.directory->get_first_size(file_.name.index));
+  const bool has_contents = context_->workload.directories[step.directory].has_contents;
+  return PublishFile{path_, has_contents ? repeat_pattern(path_, 0, size) : "", size,
+                     encode_mode(FileType::file, 0)};
 }
 
 AnyRequest JobRunner::make_set_size() {

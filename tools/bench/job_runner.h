@@ -72,6 +72,7 @@ class JobRunner {
   /// Sets path_ and either file_ or call_.directory. Returns false if no suitable file exists at the moment.
   [[nodiscard]] bool select_target(const StepSpec& step);
   [[nodiscard]] AnyRequest make_request(const StepSpec& step);
+  [[nodiscard]] AnyRequest make_publish(const StepSpec& step);
   [[nodiscard]] AnyRequest make_set_size();
   [[nodiscard]] AnyRequest make_rename(const StepSpec& step);
   [[nodiscard]] AnyRequest make_pool_move(const StepSpec& step);

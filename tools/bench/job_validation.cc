@@ -27,6 +27,7 @@ bool accepts_target(Metric operation, Target target) {
     case Metric::create:
       return is_any_of(target, {new_file, temporary});
     case Metric::mkdir:
+    case Metric::publish:
       return target == new_file;
     case Metric::rename:
       return is_any_of(target, {current, pool});
@@ -54,6 +55,7 @@ std::string_view find_directory_error(const Workload& workload, const StepSpec& 
   if (step.target == Target::ancestor && directory.copy_count > 1) return "needs a directory with count = 1";
   if (step.target == Target::replaced && directory.replaced_name.empty())
     return "needs a directory with a replaced_name";
+  if (step.operation == Metric::create && directory.has_contents) return "needs a directory without contents";
   if (!step.new_directory) return {};
   const std::optional<PoolSpec>& pool = workload.directories[*step.new_directory].pool;
   if (step.operation == Metric::link) return pool ? "needs a new_directory without a pool" : "";
@@ -122,7 +124,7 @@ std::string_view find_system_call_error(const ActorSpec& actor, const JobSpec& j
 }
 
 CurrentFile get_next_current_file(const StepSpec& step, CurrentFile current) {
-  if (step.operation == Metric::create)
+  if (is_file_creation(step.operation))
     return step.target == Target::temporary ? CurrentFile::temporary : CurrentFile::created;
   if (step.operation == Metric::link) return CurrentFile::linked;
   if (step.operation == Metric::unlink || step.is_replacement ||

@@ -33,6 +33,9 @@ class Session {
   virtual ~Session() = default;
   virtual void execute_async(AnyRequest request, const CallOptions& options, Callback<AnyReply> callback) = 0;
   [[nodiscard]] virtual Result<AnyReply> execute(AnyRequest request, const CallOptions& options) = 0;
+  [[nodiscard]] virtual Result<std::string> read_file(const std::string& /*path*/) {
+    return std::unexpected(Error{Status::not_supported});
+  }
   /// Returns what makes the calls of one of the session's workers.
   [[nodiscard]] virtual Session& get_worker_session(std::size_t /*worker_index*/) { return *this; }
 

@@ -12,6 +12,7 @@
 #include <cstdio>
 #include <vector>
 
+#include "bench/content_pattern.h"
 #include "bench/service.h"
 #include "common/base/codec.h"
 #include "common/base/thread_placement.h"
@@ -27,11 +28,7 @@ int get_error_number(long return_value) { return return_value < 0 ? errno : 0; }
 
 /// Returns the contents from `offset` on, and at most block_bytes of them.
 std::string make_block(const WorkerCommand& command, std::uint64_t offset) {
-  const std::size_t byte_count = std::min(block_bytes, command.size - offset);
-  std::string block = command.pattern.substr(offset % command.pattern.size());
-  while (block.size() < byte_count) block += command.pattern;
-  block.resize(byte_count);
-  return block;
+  return repeat_pattern(command.pattern, offset, std::min(block_bytes, command.size - offset));
 }
 
 int write_and_close(int descriptor, const WorkerCommand& command) {

@@ -100,6 +100,9 @@ DirectorySpec read_directory(TableReader& table, const Workload& workload, const
   directory.retained_count =
       std::min(table.read_number<std::uint64_t>("retain", 0, 0, max_file_count), directory.preload_count);
   read_sizes(table, directory);
+  directory.has_contents = table.read_flag("contents");
+  if (directory.has_contents && directory.max_first_size_bytes > max_published_bytes)
+    table.fail("contents", fmt::format("needs a max_size_bytes of at most {}", max_published_bytes));
   directory.name_template = read_name_template(table);
   directory.replaced_name = table.read_text("replaced_name", "");
   if (directory.replaced_name.contains('/')) table.fail("replaced_name", "must not contain '/'");
@@ -123,7 +126,7 @@ Groups read_groups(TableReader& table, Groups fallback) {
 }
 
 Target get_default_target(Metric operation) {
-  if (operation == Metric::create || operation == Metric::mkdir) return Target::new_file;
+  if (is_file_creation(operation) || operation == Metric::mkdir) return Target::new_file;
   if (operation == Metric::totals) return Target::ancestor;
   return operation == Metric::list ? Target::directory : Target::current;
 }

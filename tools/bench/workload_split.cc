@@ -35,7 +35,7 @@ SharedWrites find_shared_writes(const ActorSpec& actor, std::size_t directory_in
         if (is_in_directory) writes.directory_fields |= get_written_fields(step.operation);
         continue;
       }
-      if (step.operation == Metric::create) is_current_preloaded = false;
+      if (is_file_creation(step.operation)) is_current_preloaded = false;
       if (step.target == Target::existing) is_current_preloaded = is_in_directory;
       if (is_current_preloaded) writes.preloaded_file_fields |= get_written_fields(step.operation);
     }

@@ -71,7 +71,8 @@ bool may_break(const Call& call, const Call& lock) {
                          call.status == Status::lock_lost || call.end - call.start >= min_wait_ns;
   const bool changes_links =
       std::holds_alternative<Unlink>(*call.request) || std::holds_alternative<Rmdir>(*call.request) ||
-      std::holds_alternative<Rename>(*call.request) || std::holds_alternative<Link>(*call.request);
+      std::holds_alternative<Rename>(*call.request) || std::holds_alternative<Link>(*call.request) ||
+      std::holds_alternative<PublishFile>(*call.request);
   const bool changes_size = std::holds_alternative<SetTimes>(*call.request);
   return was_valid && (changes_links || (changes_size && has_any(request.groups, Groups::size)) ||
                        is_conflicting(call, request.groups, request.is_exclusive));

@@ -194,6 +194,15 @@ void execute(Execution& execution, const SetAcl& request) {
   });
 }
 
+std::optional<Ownership> change_owner(const Credentials& credentials, const Ownership& old,
+                                      std::optional<std::uint32_t> uid, std::optional<std::uint32_t> gid) {
+  Ownership result{uid.value_or(old.uid), gid.value_or(old.gid), old.mode, old.acls};
+  if (is_root(credentials) || (!uid && !gid)) return result;
+  const bool is_allowed = credentials.uid == old.uid && result.uid == old.uid &&
+                          (result.gid == old.gid || is_group_member(credentials, result.gid));
+  return is_allowed ? std::optional{result} : std::nullopt;
+}
+
 void execute(Execution& execution, const Chown& request) {
   const std::optional<InodeId> inode = resolve_inode(execution, request.location, request.follow);
   if (!inode) return;
@@ -201,12 +210,8 @@ void execute(Execution& execution, const Chown& request) {
   UntrackedWrites& untracked_writes = execution.get_model().get_untracked_writes();
   if (*inode == any_file && request.uid) untracked_writes.uids.insert(*request.uid);
   if (*inode == any_file && request.gid) untracked_writes.gids.insert(*request.gid);
-  update_ownership(execution, *inode, [&](const Ownership& old) -> std::optional<Ownership> {
-    Ownership result{request.uid.value_or(old.uid), request.gid.value_or(old.gid), old.mode, old.acls};
-    if (is_root(credentials) || (!request.uid && !request.gid)) return result;
-    const bool is_allowed = credentials.uid == old.uid && result.uid == old.uid &&
-                            (result.gid == old.gid || is_group_member(credentials, result.gid));
-    return is_allowed ? std::optional{result} : std::nullopt;
+  update_ownership(execution, *inode, [&](const Ownership& old) {
+    return change_owner(credentials, old, request.uid, request.gid);
   });
 }
 

@@ -135,24 +135,32 @@ void bind_name(Execution& execution, const Entry& entry, InodeId inode) {
   execution.write({entry.directory, Field::name, entry.name}, inode);
 }
 
+std::optional<Ownership> observe_new_ownership(Execution& execution, InodeId directory, FileType type,
+                                               std::uint32_t mode, std::uint32_t umask) {
+  const auto inherit = [&](const Ownership& parent) {
+    return inherit_ownership(execution, parent, type, mode, umask);
+  };
+  return execution.observe<Ownership>({directory, Field::ownership}, Check::permission, false, inherit);
+}
+
+void add_inode(Execution& execution, const Entry& entry, FileType type, const Ownership& ownership,
+               std::uint64_t size) {
+  const InodeId inode = execution.get_input().created_inode;
+  bind_name(execution, entry, inode);
+  count_name(execution, entry.directory, inode, 1);
+  if (type == FileType::file) order_byte_change(execution, inode, entry.directory);
+  execution.write({inode, Field::ownership}, ownership);
+  execution.write({inode, Field::links}, Links{make_link(execution, entry, inode)});
+  if (type != FileType::directory) execution.write({inode, Field::size}, size);
+  execution.succeed();
+}
+
 void create_inode(Execution& execution, const Location& location, FileType type, std::uint32_t mode,
                   std::uint32_t umask, std::uint64_t size) {
   const std::optional<Entry> entry = resolve_entry(execution, location);
   if (!entry || !require_free_name(execution, *entry, type) || !execution.expects_success()) return;
-  const auto inherit = [&](const Ownership& parent) {
-    return inherit_ownership(execution, parent, type, mode, umask);
-  };
-  const std::optional<Ownership> ownership =
-      execution.observe<Ownership>({entry->directory, Field::ownership}, Check::permission, false, inherit);
-  if (!ownership) return;
-  const InodeId inode = execution.get_input().created_inode;
-  bind_name(execution, *entry, inode);
-  count_name(execution, entry->directory, inode, 1);
-  if (type == FileType::file) order_byte_change(execution, inode, entry->directory);
-  execution.write({inode, Field::ownership}, *ownership);
-  execution.write({inode, Field::links}, Links{make_link(execution, *entry, inode)});
-  if (type != FileType::directory) execution.write({inode, Field::size}, size);
-  execution.succeed();
+  if (const auto ownership = observe_new_ownership(execution, entry->directory, type, mode, umask))
+    add_inode(execution, *entry, type, *ownership, size);
 }
 
 void remove_name(Execution& execution, const Location& location, bool expects_directory) {
@@ -237,6 +245,35 @@ bool require_linkable(Execution& execution, InodeId inode) {
 
 void execute(Execution& execution, const Create& request) {
   create_inode(execution, request.location, FileType::file, request.mode, request.umask, 0);
+}
+
+void execute(Execution& execution, const PublishFile& request) {
+  const std::optional<Entry> entry = resolve_entry(execution, request.location);
+  if (!entry || !execution.require(!entry->has_trailing_slash, Status::is_directory) ||
+      !require_writable(execution, entry->directory))
+    return;
+  const InodeId target = look_up(execution, *entry);
+  if (!execution.require(!request.no_replace || target == absent, Status::exists) ||
+      (target != absent && !require_removable(execution, entry->directory, target)) ||
+      !execution.require(!is_directory(execution, target), Status::is_directory))
+    return;
+  std::optional<Ownership> ownership =
+      observe_new_ownership(execution, entry->directory, FileType::file, request.mode, /*umask=*/0);
+  if (!ownership) return;
+  ownership = change_owner(execution.get_credentials(), *ownership, request.uid, request.gid);
+  if (!execution.require_strictly(ownership.has_value(), Status::not_permitted) || !ownership ||
+      !execution.expects_success() || (target != absent && !change_link(execution, target, &*entry, nullptr)))
+    return;
+  const InodeId inode = execution.get_input().created_inode;
+  const std::uint64_t size = std::max<std::uint64_t>(request.size, request.bytes.size());
+  if (size > max_tracked_size_bytes) {
+    execution.get_trace().oversized_file = inode;
+    return;
+  }
+  const auto byte_count = static_cast<std::int64_t>(size);
+  execution.add_delta(entry->directory, Statistic::byte_count, {byte_count, byte_count});
+  if (request.mtime_ns) execution.write({inode, Field::mtime}, Mtime{*request.mtime_ns});
+  add_inode(execution, *entry, FileType::file, *ownership, size);
 }
 
 void execute(Execution& execution, const Mkdir& request) {

@@ -7,6 +7,7 @@
 namespace fieldlock::history {
 
 void execute(Execution& execution, const Create& request);
+void execute(Execution& execution, const PublishFile& request);
 void execute(Execution& execution, const Mkdir& request);
 void execute(Execution& execution, const Symlink& request);
 void execute(Execution& execution, const Link& request);
@@ -41,6 +42,10 @@ inline constexpr std::uint64_t max_tracked_size_bytes = std::uint64_t{1} << 44U;
 /// Returns the ownership of a new inode in a directory with the ownership `parent`.
 Ownership inherit_ownership(Execution& execution, const Ownership& parent, FileType type, std::uint32_t mode,
                             std::uint32_t umask);
+
+/// Returns the result of a chown of `old`, or nothing if the caller may not make it.
+std::optional<Ownership> change_owner(const Credentials& credentials, const Ownership& old,
+                                      std::optional<std::uint32_t> uid, std::optional<std::uint32_t> gid);
 
 /// Returns the sizes that `inode` may have during the call. Zero unless it is a tracked regular file.
 Range get_size_range(Execution& execution, InodeId inode);

@@ -81,7 +81,9 @@ void Sweep::add_created_inodes() {
     const Call& call = calls_[index];
     const auto* symlink = std::get_if<Symlink>(call.request);
     const bool is_mkdir = std::holds_alternative<Mkdir>(*call.request);
-    if (symlink == nullptr && !is_mkdir && !std::holds_alternative<Create>(*call.request)) continue;
+    const bool is_file =
+        std::holds_alternative<Create>(*call.request) || std::holds_alternative<PublishFile>(*call.request);
+    if (symlink == nullptr && !is_mkdir && !is_file) continue;
     const InodeId inode = get_created_inode(call, index);
     const bool is_new = symlink != nullptr
                             ? model_.add_inode(inode, FileType::symlink, symlink->target)

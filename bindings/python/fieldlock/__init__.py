@@ -1,6 +1,6 @@
 """A client of the Fieldlock metadata service, with the names and errors of the os module."""
 
-from ._client import Client
+from ._client import Client, make_temporary_path
 from ._errors import LockLostError, RetryError, UnknownOutcomeError
 from ._native import StatResult
 from ._native import version as __version__
@@ -17,4 +17,5 @@ __all__ = [
     "Totals",
     "UnknownOutcomeError",
     "__version__",
+    "make_temporary_path",
 ]

@@ -30,6 +30,11 @@ _XATTR_CONDITIONS = {
 }
 
 
+def make_temporary_path(final_path: str | bytes | os.PathLike[str]) -> str:
+    """Return a random hidden path beside `final_path` and on its shard, which makes the rename to it cheaper."""
+    return os.fsdecode(_native.make_temporary_path(os.fsencode(final_path)))
+
+
 class Client:
     """A session: a connection, a lease and a cache. It is thread-safe, and connects on first use.
 

@@ -6,6 +6,7 @@
 #include "common/base/overloaded.h"
 #include "common/protocol/type_bits.h"
 #include "fieldlock/acl.h"
+#include "fieldlock/temporary_name.h"
 #include "finalization.h"
 #include "session.h"
 
@@ -135,6 +136,8 @@ void define_requests(py::module_& module) {
   define_request<GetXattr, string>(module, "make_get_xattr");
   define_request<ListXattr>(module, "make_list_xattr");
   define_request<RemoveXattr, string>(module, "make_remove_xattr");
+  module.def("make_temporary_path",
+             [](const std::string& final_path) { return py::bytes{make_temporary_path(final_path)}; });
   module.def("make_lock_scope", [] { return std::to_underlying(Client::make_lock_scope()); });
   define_request<Lock, Groups, bool, LockScope>(module, "make_lock");
   define_request<Unlock, Groups>(module, "make_unlock");

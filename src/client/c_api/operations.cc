@@ -6,6 +6,7 @@
 #include "client/c_api/calls.h"
 #include "client/runtime/directory_listing.h"
 #include "fieldlock/acl.h"
+#include "fieldlock/temporary_name.h"
 
 using namespace fieldlock;
 using namespace fieldlock::c_api;
@@ -147,6 +148,11 @@ fieldlock_status fieldlock_stat(fieldlock_client* client, fieldlock_location loc
 fieldlock_status fieldlock_access(fieldlock_client* client, fieldlock_location location, uint32_t mask,
                                   const fieldlock_options* options) {
   return run_call(client, Access{convert_location(location), mask}, options);
+}
+
+fieldlock_status fieldlock_make_temporary_path(const char* final_path, fieldlock_buffer* path) {
+  if (final_path == nullptr || path == nullptr) return reject_argument("final_path or path is NULL");
+  return write_bytes(path, make_temporary_path(final_path));
 }
 
 fieldlock_status fieldlock_readlink(fieldlock_client* client, fieldlock_location location,

@@ -60,6 +60,16 @@ template <>
 inline constexpr auto schema<Symlink> =
     Schema{"symlink", Effect::mutation, require("target", &Symlink::target)};
 template <>
+inline constexpr auto schema<PublishFile> = Schema{"publish",
+                                                   Effect::mutation,
+                                                   allow("bytes", &PublishFile::bytes),
+                                                   allow("size", &PublishFile::size),
+                                                   allow("mode", &PublishFile::mode),
+                                                   allow("new_uid", &PublishFile::uid),
+                                                   allow("new_gid", &PublishFile::gid),
+                                                   allow("mtime_ns", &PublishFile::mtime_ns),
+                                                   allow("no_replace", &PublishFile::no_replace)};
+template <>
 inline constexpr auto schema<Stat> =
     Schema{"stat", Effect::read, allow("groups", &Stat::groups), allow("follow", &Stat::follow)};
 template <>

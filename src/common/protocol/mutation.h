@@ -46,6 +46,18 @@ struct SymlinkOperation {
   std::string link_target;
   std::uint64_t source_tag = 0;
 };
+/// See PublishFile. The authority computes the checksums of `bytes`, because they depend on the new inode.
+struct PublishOperation {
+  std::string bytes;
+  std::uint64_t size = 0;  ///< At least the length of `bytes`.
+  std::uint16_t mode = 0;
+  bool no_replace = false;
+  std::optional<std::uint32_t> uid;
+  std::optional<std::uint32_t> gid;
+  std::optional<std::int64_t> mtime_ns;
+  std::vector<Xattr> xattrs;
+  std::uint64_t source_tag = 0;
+};
 /// The target is the new name.
 struct LinkOperation {
   InodeId inode{};
@@ -202,7 +214,15 @@ using Operation =
     std::variant<CreateOperation, MkdirOperation, SymlinkOperation, LinkOperation, UnlinkOperation,
                  RmdirOperation, RenameOperation, ChmodOperation, ChownOperation, SetSizeOperation,
                  SetTimesOperation, SetXattrOperation, RemoveXattrOperation, LockOperation, UnlockOperation,
-                 ContentOperation, SetAclOperation, FinishImportOperation>;
+                 ContentOperation, SetAclOperation, FinishImportOperation, PublishOperation>;
+
+/// Returns whether a success of `operation` yields a new inode.
+inline bool is_creation(const Operation& operation) {
+  return std::holds_alternative<CreateOperation>(operation) ||
+         std::holds_alternative<PublishOperation>(operation) ||
+         std::holds_alternative<MkdirOperation>(operation) ||
+         std::holds_alternative<SymlinkOperation>(operation);
+}
 
 /// Returns whether `operation` makes a new inode.
 inline bool is_creation(const Operation& operation) {

@@ -88,21 +88,36 @@ Status validate_xattr(const Xattr& xattr) {
   return require(xattr.value.size() <= max_xattr_value_bytes, Status::value_too_large);
 }
 
-Status validate_imported_attributes(const ImportedAttributes& attributes) {
+/// `limit_error` is the result if there are more than one inode can have.
+Status validate_xattrs(const std::vector<Xattr>& xattrs, Status limit_error) {
   std::size_t byte_count = 0;
-  for (const Xattr& xattr : attributes.xattrs) {
+  for (const Xattr& xattr : xattrs) {
     if (const Status status = validate_xattr(xattr); status != Status::ok) return status;
     byte_count += xattr.name.size() + xattr.value.size();
   }
-  return require(attributes.xattrs.size() <= max_xattr_count && byte_count <= max_xattr_total_bytes &&
-                 std::ranges::adjacent_find(attributes.xattrs, std::greater_equal{}, &Xattr::name) ==
+  return require(xattrs.size() <= max_xattr_count && byte_count <= max_xattr_total_bytes, limit_error);
+}
+
+Status validate_published_file(const PublishOperation& publish) {
+  static_assert(max_published_bytes <= max_payload_bytes);
+  if (publish.size > max_file_size_bytes) return Status::file_too_large;
+  if (publish.bytes.size() > std::min<std::uint64_t>(max_published_bytes, publish.size))
+    return Status::invalid_argument;
+  return validate_xattrs(publish.xattrs, Status::no_space);
+}
+
+Status validate_imported_attributes(const ImportedAttributes& attributes) {
+  if (const Status status = validate_xattrs(attributes.xattrs, Status::invalid_argument);
+      status != Status::ok)
+    return status;
+  return require(std::ranges::adjacent_find(attributes.xattrs, std::greater_equal{}, &Xattr::name) ==
                      attributes.xattrs.end() &&
                  validate_acl(attributes.access_acl) == Status::ok &&
                  validate_acl(attributes.default_acl) == Status::ok);
 }
 
 bool needs_name(const Operation& operation) {
-  return operation.index() <= Operation{RenameOperation{}}.index();
+  return operation.index() <= Operation{RenameOperation{}}.index() || is_creation(operation);
 }
 
 }  // namespace
@@ -130,6 +145,7 @@ Status validate_operation(const Operation& operation) {
           },
           [](const MkdirOperation& mkdir) { return validate_layout(mkdir); },
           [](const SymlinkOperation& symlink) { return validate_link_target(symlink.link_target); },
+          [](const PublishOperation& publish) { return validate_published_file(publish); },
           [](const SetAclOperation& set) {
             return set.kind <= AclKind::last ? validate_acl(set.acl) : Status::invalid_argument;
           },

@@ -8,6 +8,7 @@
 #include "client/runtime/cluster_runtime.h"
 #include "common/net/process_lifetime.h"
 #include "contents/library/file_transfer.h"
+#include "fieldlock/limits.h"
 
 namespace fieldlock {
 
@@ -58,6 +59,16 @@ class FileContents::Implementation {
           std::exchange(previous_inode, attributes.inode) == attributes.inode)
         return std::unexpected(access.error());
     }
+  }
+
+  Result<InodeId> publish_small_file(const Location& location, std::string bytes,
+                                     const PublishOptions& attributes, const CallOptions& options) {
+    const Result<InodeReply> reply = client_.call(
+        PublishFile{location, std::move(bytes), 0, attributes.mode, attributes.uid, attributes.gid,
+                    attributes.mtime_ns, attributes.xattrs, attributes.no_replace, attributes.source_tag},
+        options);
+    if (!reply) return std::unexpected(reply.error());
+    return reply->inode;
   }
 
   Result<InodeId> publish(const Location& location, const PublishOptions& attributes,
@@ -152,14 +163,21 @@ Result<std::uint64_t> FileContents::read_to(int descriptor, const Location& loca
 
 Result<InodeId> FileContents::publish(const Location& location, std::string_view bytes,
                                       const PublishOptions& attributes, const CallOptions& options) {
+  if (bytes.size() <= max_published_bytes)
+    return implementation_->publish_small_file(location, std::string{bytes}, attributes, options);
   return implementation_->publish(location, attributes, options,
                                   [&](FileWriter& writer) { return writer.write_bytes(0, bytes); });
 }
 
 Result<InodeId> FileContents::publish_from(int descriptor, const Location& location,
                                            const PublishOptions& attributes, const CallOptions& options) {
-  return implementation_->publish(location, attributes, options,
-                                  [&](FileWriter& writer) { return writer.write_descriptor(descriptor); });
+  Result<contents::SourceHead> head = contents::read_source_head(descriptor);
+  if (!head) return std::unexpected(head.error());
+  if (head->is_whole)
+    return implementation_->publish_small_file(location, std::move(head->bytes), attributes, options);
+  return implementation_->publish(location, attributes, options, [&](FileWriter& writer) {
+    return writer.write_descriptor(descriptor, head->bytes);
+  });
 }
 
 }  // namespace fieldlock

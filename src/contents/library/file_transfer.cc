@@ -7,9 +7,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <span>
 #include <system_error>
 
 #include "client/errors.h"
+#include "fieldlock/limits.h"
 
 namespace fieldlock::contents {
 namespace {
@@ -57,7 +59,36 @@ bool prepare_repetition(int descriptor, std::int16_t events) {
   return ::poll(&request, 1, -1) >= 0 || errno == EINTR;
 }
 
+/// Returns zero at the end of the source.
+Result<std::size_t> read_source(int descriptor, std::span<char> buffer) {
+  while (true) {
+    const ssize_t count = ::read(descriptor, buffer.data(), buffer.size());
+    if (count >= 0) return static_cast<std::size_t>(count);
+    if (!prepare_repetition(descriptor, POLLIN)) return make_local_io_error("read the source");
+  }
+}
+
+bool may_have_holes(const struct stat& status) {
+  return S_ISREG(status.st_mode) && status.st_blocks * 512 < status.st_size;
+}
+
 }  // namespace
+
+Result<SourceHead> read_source_head(int descriptor) {
+  struct stat status{};
+  if (::fstat(descriptor, &status) != 0) return make_local_io_error("read the source");
+  if (may_have_holes(status)) return {};
+  SourceHead head{std::string(max_published_bytes + 1, '\0')};
+  std::size_t length = 0;
+  while (length < head.bytes.size() && !head.is_whole) {
+    const Result<std::size_t> count = read_source(descriptor, std::span{head.bytes}.subspan(length));
+    if (!count) return std::unexpected(count.error());
+    length += *count;
+    head.is_whole = *count == 0;
+  }
+  head.bytes.resize(length);
+  return head;
+}
 
 FileWriter::FileWriter(std::shared_ptr<ThreadedFile> file, const CallOptions& options)
     : file_(std::move(file)),
@@ -85,27 +116,25 @@ Result<std::uint64_t> FileWriter::copy_bytes(int descriptor, std::uint64_t offse
     // The buffer grows with the file, so that a small one costs no MiB of zeroing.
     buffer_.resize(
         std::clamp<std::uint64_t>(copied_bytes, std::max(buffer_.size(), step_bytes / 16), step_bytes));
-    const ssize_t count =
-        ::read(descriptor, buffer_.data(), std::min<std::uint64_t>(buffer_.size(), length - copied_bytes));
-    if (count == 0) break;
-    if (count < 0 && prepare_repetition(descriptor, POLLIN)) continue;
-    if (count < 0) return make_local_io_error("read the source");
-    const Result<void> result =
-        write_bytes(offset + copied_bytes, {buffer_.data(), static_cast<std::size_t>(count)});
+    const Result<std::size_t> count = read_source(
+        descriptor, {buffer_.data(), std::min<std::uint64_t>(buffer_.size(), length - copied_bytes)});
+    if (!count) return std::unexpected(count.error());
+    if (*count == 0) break;
+    const Result<void> result = write_bytes(offset + copied_bytes, {buffer_.data(), *count});
     if (!result) return std::unexpected(result.error());
-    copied_bytes += count;
+    copied_bytes += *count;
   }
   return copied_bytes;
 }
 
-Result<void> FileWriter::write_descriptor(int descriptor) {
+Result<void> FileWriter::write_descriptor(int descriptor, std::string_view head) {
+  if (Result<void> result = write_bytes(0, head); !result) return result;
   struct stat status{};
   if (::fstat(descriptor, &status) != 0) return make_local_io_error("read the source");
-  const off_t start = ::lseek(descriptor, 0, SEEK_CUR);
-  const bool may_have_holes =
-      S_ISREG(status.st_mode) && start >= 0 && status.st_blocks * 512 < status.st_size;
-  off_t position = start;
-  while (may_have_holes && position < status.st_size) {
+  off_t position = ::lseek(descriptor, 0, SEEK_CUR);
+  const off_t start = position - std::ssize(head);
+  const bool seeks_holes = position >= 0 && may_have_holes(status);
+  while (seeks_holes && position < status.st_size) {
     const off_t data = ::lseek(descriptor, position, SEEK_DATA);
     if (data < 0 && errno == ENXIO) {
       position = ::lseek(descriptor, 0, SEEK_END);

@@ -22,8 +22,9 @@ class FileWriter {
   /// Gets the lease, and empties the file. A file that its create has leased needs neither.
   [[nodiscard]] Result<void> start_replacement();
   [[nodiscard]] Result<void> write_bytes(std::uint64_t offset, std::string_view bytes);
-  /// Fills the empty file with the bytes of `descriptor` from its position on, and keeps the holes.
-  [[nodiscard]] Result<void> write_descriptor(int descriptor);
+  /// Fills the empty file with `head`, and the bytes of `descriptor` from its position on. It keeps the
+  /// holes.
+  [[nodiscard]] Result<void> write_descriptor(int descriptor, std::string_view head = {});
   /// Returns once all is published.
   [[nodiscard]] Result<void> finish();
 
@@ -36,6 +37,14 @@ class FileWriter {
   HandleId handle_;
   std::string buffer_;
 };
+
+/// The start of a source. `is_whole` means that it fits in a PublishFile, and that nothing follows.
+struct SourceHead {
+  std::string bytes;
+  bool is_whole = false;
+};
+/// Reads from the position of `descriptor`. It reads nothing of a regular file that has holes.
+[[nodiscard]] Result<SourceHead> read_source_head(int descriptor);
 
 /// Replaces the contents of the regular file `inode` with those of `descriptor`. Readers may see a part of
 /// them.

@@ -51,8 +51,11 @@ Extents& ExtentEditor::edit_chunk(std::uint64_t index) {
 
 void ExtentEditor::write_extent(const Extent& extent) {
   const FileRange range = extent.range;
-  for (auto index = get_chunk_index(range.offset); index <= get_chunk_index(range.get_end() - 1); ++index)
+  for (auto index = get_chunk_index(range.offset); index <= get_chunk_index(range.get_end() - 1); ++index) {
+    // Such a chunk has no row, and the search for it would miss the cache.
+    if (index * chunk_bytes >= map_.extent_end && !map_.first_trimmed_chunk) chunks_.try_emplace(index);
     overlay_extent(edit_chunk(index), slice_extent(extent, get_chunk_range(index)));
+  }
   map_.extent_end = std::max(map_.extent_end, range.get_end());
 }
 

@@ -23,6 +23,12 @@ enum class PublicationState : std::uint8_t {
 /// Returns whether the payload of `publication` is stored in the file's row, so that it needs no pack.
 [[nodiscard]] bool is_payload_inline(const Publication& publication);
 
+/// Returns the PublishOperation in `operation` if its bytes need a pack, and otherwise null.
+[[nodiscard]] inline const PublishOperation* find_packed_publish(const Operation& operation) {
+  const auto* publish = std::get_if<PublishOperation>(&operation);
+  return publish != nullptr && publish->bytes.size() > max_inline_bytes ? publish : nullptr;
+}
+
 /// What the authority has done for a publication before it plans it.
 struct StagedPublication {
   Status status = Status::ok;  ///< Any other refuses the publication, unless it is committed.
@@ -30,6 +36,7 @@ struct StagedPublication {
   ObjectId pack;               ///< It holds the payload, unless that is inline.
   ObjectRow pack_row;          ///< See ExtentEditor::declare_object.
   std::uint64_t payload_offset = 0;
+  InodeId new_inode{};  ///< Of a PublishOperation. The checksums of its payload depend on it.
 };
 
 /// Locks the size group for a change that must follow all writes of the lease's holder, and ends the lease in

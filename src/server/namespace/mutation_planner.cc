@@ -19,18 +19,13 @@ bool is_growth(const Operation& operation) {
     return !publication->blocks.empty() || !publication->payload_pieces.empty();
   if (const auto* finish = std::get_if<FinishImportOperation>(&operation))
     return !finish->attributes.xattrs.empty();
-  return std::holds_alternative<CreateOperation>(operation) ||
-         std::holds_alternative<MkdirOperation>(operation) ||
-         std::holds_alternative<SymlinkOperation>(operation) ||
-         std::holds_alternative<LinkOperation>(operation) ||
+  return is_creation(operation) || std::holds_alternative<LinkOperation>(operation) ||
          std::holds_alternative<SetXattrOperation>(operation);
 }
 
 bool uses_allocated_number(const Operation& operation) {
-  return std::holds_alternative<CreateOperation>(operation) ||
-         std::holds_alternative<MkdirOperation>(operation) ||
-         std::holds_alternative<SymlinkOperation>(operation) ||
-         std::holds_alternative<LinkOperation>(operation) || std::holds_alternative<LockOperation>(operation);
+  return is_creation(operation) || std::holds_alternative<LinkOperation>(operation) ||
+         std::holds_alternative<LockOperation>(operation);
 }
 
 }  // namespace
@@ -139,6 +134,14 @@ std::expected<NameSlot, Status> MutationPlanner::look_up_new_name() {
   auto slot = look_up(mutation_.target);
   if (!slot) return slot;
   const Status status = slot->entry ? Status::exists : check_insertion(*slot);
+  if (status != Status::ok) return std::unexpected(status);
+  return slot;
+}
+
+std::expected<NameSlot, Status> MutationPlanner::look_up_replaced_name() {
+  auto slot = look_up(mutation_.target);
+  if (!slot) return slot;
+  const Status status = slot->entry ? check_removal(*slot, false) : check_insertion(*slot);
   if (status != Status::ok) return std::unexpected(status);
   return slot;
 }

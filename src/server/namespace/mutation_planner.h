@@ -55,6 +55,8 @@ class MutationPlanner {
   [[nodiscard]] std::expected<OwnershipGroup, Status> check_search(InodeId directory);
   /// Looks up a name that must be absent, in a directory that must be writable.
   [[nodiscard]] std::expected<NameSlot, Status> look_up_new_name();
+  /// Looks up a name that is absent, or has a non-directory that the caller may replace.
+  [[nodiscard]] std::expected<NameSlot, Status> look_up_replaced_name();
   [[nodiscard]] Status check_insertion(const NameSlot& slot) const;
   /// Checks write permission and the sticky bit, and that the entry is a directory exactly if `is_directory`.
   [[nodiscard]] Status check_removal(const NameSlot& slot, bool is_directory);
@@ -106,6 +108,7 @@ class MutationPlanner {
 // discarded.
 Status plan_operation(MutationPlanner& planner, const CreateOperation& operation);
 Status plan_operation(MutationPlanner& planner, const SymlinkOperation& operation);
+Status plan_operation(MutationPlanner& planner, const PublishOperation& operation);
 Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation);
 Status plan_operation(MutationPlanner& planner, const LinkOperation& operation);
 Status plan_operation(MutationPlanner& planner, const UnlinkOperation& operation);

@@ -13,9 +13,9 @@ namespace fieldlock {
 
 /// The alternatives of Operation, then the reads.
 inline constexpr auto operation_names = std::to_array<std::string_view>(
-    {"create",  "mkdir",         "symlink",   "link",      "unlink",       "rmdir", "rename", "chmod",
-     "chown",   "set_size",      "set_times", "set_xattr", "remove_xattr", "lock",  "unlock", "write",
-     "set_acl", "finish_import", "stat",      "list",      "totals",       "locate"});
+    {"create",  "mkdir",         "symlink",   "link",      "unlink",       "rmdir",  "rename", "chmod",
+     "chown",   "set_size",      "set_times", "set_xattr", "remove_xattr", "lock",   "unlock", "write",
+     "set_acl", "finish_import", "publish",   "stat",      "list",         "totals", "locate"});
 using OperationIndex = std::uint8_t;
 
 struct OperationMetrics {

@@ -8,10 +8,7 @@ namespace {
 constexpr Duration max_insertion_delay = 250ms;
 
 bool is_insertion(const Operation& operation) {
-  return std::holds_alternative<CreateOperation>(operation) ||
-         std::holds_alternative<MkdirOperation>(operation) ||
-         std::holds_alternative<SymlinkOperation>(operation) ||
-         std::holds_alternative<LinkOperation>(operation);
+  return is_creation(operation) || std::holds_alternative<LinkOperation>(operation);
 }
 
 }  // namespace

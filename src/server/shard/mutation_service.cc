@@ -175,21 +175,39 @@ Task<MutationService::Execution> MutationService::execute_publication(const Shar
   const InodeId inode = request.mutation.target.inode;
   const ClientId client = request.mutation.client;
   files_.get_recaller().begin_publication(inode, client);
+  const Execution execution = co_await stage_and_execute(
+      request, files_.get_stager().stage_publication(inode, client, publication), cancellation);
+  files_.get_recaller().end_publication(inode, client, execution.result && is_success(*execution.result));
+  co_return execution;
+}
+
+Task<MutationService::Execution> MutationService::execute_packed_publish(const ShardMutation& request,
+                                                                         const PublishOperation& publish,
+                                                                         Cancellation& cancellation) {
+  ShardNamespace& space = environment_.space;
+  const NumberAllocator::PendingValue number{space.numbers};
+  const InodeId inode = make_inode_id(space.shard, space.shard, number.get());
+  co_return co_await stage_and_execute(request, files_.get_stager().stage_new_file(inode, publish),
+                                       cancellation);
+}
+
+Task<MutationService::Execution> MutationService::stage_and_execute(const ShardMutation& request,
+                                                                    Task<PublicationStager::Staging> stage,
+                                                                    Cancellation& cancellation) {
   // The stager has bounds of its own, so that a slow store takes no capacity from other mutations.
   const std::uint32_t uid = request.mutation.credentials.uid;
   const std::size_t weight = get_mutation_weight(request.mutation);
   running_weight_ -= weight;
   user_weights_[uid] -= weight;
   if (user_weights_[uid] == 0) user_weights_.erase(uid);
-  const auto staging = co_await cancellation.run_interruptibly(
-      files_.get_stager().stage_publication(inode, client, publication));
+  const auto staging = co_await cancellation.run_interruptibly(std::move(stage));
   running_weight_ += weight;
   user_weights_[uid] += weight;
-  Execution execution{MutationResult{.outcome = MutationOutcome::refused}};
-  if (staging && !staging->is_refused)
-    execution =
-        co_await execute(request, cancellation, staging->publication ? &*staging->publication : nullptr);
-  files_.get_recaller().end_publication(inode, client, execution.result && is_success(*execution.result));
+  if (!staging || staging->is_refused) co_return {MutationResult{.outcome = MutationOutcome::refused}};
+  const Execution execution =
+      co_await execute(request, cancellation, staging->publication ? &*staging->publication : nullptr);
+  if (!execution.is_journaled || !is_success(execution.result.value_or(MutationResult{})))
+    files_.get_stager().discard_staging(*staging);
   co_return execution;
 }
 
@@ -221,7 +239,9 @@ Task<MutationService::Execution> MutationService::handle(const ShardMutation& re
   running_weight_ += weight;
   user_weights_[mutation.credentials.uid] += weight;
   const Publication* publication = find_publication(mutation.operation);
+  const PublishOperation* publish = find_packed_publish(mutation.operation);
   Task<Execution> task = publication != nullptr ? execute_publication(request, *publication, cancellation)
+                         : publish != nullptr   ? execute_packed_publish(request, *publish, cancellation)
                                                 : execute(request, cancellation);
   const Execution execution = co_await task;
   running_weight_ -= weight;

@@ -53,6 +53,10 @@ class MutationService {
   Task<Execution> void_resent_copy(ShardMutation request);
   Task<Execution> execute_publication(const ShardMutation& request, const Publication& publication,
                                       Cancellation& cancellation);
+  Task<Execution> execute_packed_publish(const ShardMutation& request, const PublishOperation& publish,
+                                         Cancellation& cancellation);
+  Task<Execution> stage_and_execute(const ShardMutation& request, Task<PublicationStager::Staging> stage,
+                                    Cancellation& cancellation);
   [[nodiscard]] bool has_capacity(const Mutation& mutation) const;
   /// Returns false if `mutation` needs wait_for_start.
   [[nodiscard]] bool may_start(const Mutation& mutation);

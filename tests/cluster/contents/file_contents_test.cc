@@ -15,6 +15,7 @@
 #include "cluster/support/test_cluster.h"
 #include "contents/library/file_transfer.h"
 #include "fieldlock/fieldlock.h"
+#include "fieldlock/limits.h"
 
 namespace fieldlock {
 namespace {
@@ -150,6 +151,24 @@ TEST_P(FileContentsTest, ADescriptorKeepsItsHolesAndCanReplaceTheContentsOfAnIno
   EXPECT_EQ(reader_->read("/f", 0, UINT64_MAX, root).value(), "new");
 }
 
+TEST_P(FileContentsTest, ADescriptorIsPublishedWholeOnBothSidesOfTheLimitOfOneCall) {
+  for (const std::size_t size :
+       {0UL, max_published_bytes, max_published_bytes + 1, max_published_bytes + 2}) {
+    SCOPED_TRACE(size);
+    const std::string bytes = make_bytes(size);
+    const Descriptor file{::open(write_local_file("skipped" + bytes).c_str(), O_RDONLY)};
+    ASSERT_EQ(::lseek(file.get(), 7, SEEK_SET), 7);
+    std::array<int, 2> pipe_ends{};
+    ASSERT_EQ(::pipe(pipe_ends.data()), 0);
+    const Descriptor pipe{pipe_ends[0]};
+    ASSERT_EQ(::write(Descriptor{pipe_ends[1]}.get(), bytes.data(), size), std::ssize(bytes));
+    for (const int descriptor : {file.get(), pipe.get()}) {
+      ASSERT_TRUE(writer_->publish_from(descriptor, "/f", {}, root));
+      EXPECT_TRUE(reader_->read("/f", 0, UINT64_MAX, root).value() == bytes);
+    }
+  }
+}
+
 TEST_P(FileContentsTest, ASingleUserPublishesAndReadsWithoutTheStoresKey) {
   ASSERT_TRUE(writer_client_->call(Mkdir{"/d", 0777}, root));
   const std::string bytes = make_bytes(3 * mib);
@@ -221,6 +240,11 @@ TEST_P(FileContentsTest, TheCFunctionsPublishAndRead) {
   ASSERT_EQ(::lseek(copy.get(), 0, SEEK_SET), 0);
   EXPECT_EQ(fieldlock_publish_from(client, copy.get(), file, nullptr, 0, nullptr, &options), FIELDLOCK_OK);
   EXPECT_EQ(reader_->read("/f", 0, UINT64_MAX, root).value(), "ef");
+  EXPECT_EQ(fieldlock_make_temporary_path("/f", &buffer), FIELDLOCK_ERANGE);
+  std::string path(buffer.size, '\0');
+  buffer = {path.data(), path.size()};
+  EXPECT_EQ(fieldlock_make_temporary_path("/f", &buffer), FIELDLOCK_OK);
+  EXPECT_TRUE(path.starts_with("/.f.tmp.")) << path;
   fieldlock_close_session(client);
   fieldlock_close_cluster(cluster);
 }

@@ -274,6 +274,25 @@ TEST_F(Packs, AStalledPutIsHedgedOnce) {
   EXPECT_EQ(read_file(*admin, lease.inode), make_bytes(1000));
 }
 
+TEST_F(Packs, ASlowStoreGetsLargerPacksAndNoHedges) {
+  start_cluster();
+  bucket.faults.min_latency = bucket.faults.max_latency = 150ms;
+  std::vector<Outcome<AnyReply>> outcomes;
+  const auto publish_files = [&](Duration duration) {
+    for (const Duration end_time = world.get_time() + duration; world.get_time() < end_time;
+         world.run_for(10ms))
+      outcomes.push_back(
+          start_request(*admin, PublishFile{fmt::format("/{}", outcomes.size()), make_bytes(1000)}));
+  };
+  publish_files(3s);
+  const std::uint64_t pack_count = get_probe_count("contents.pack_written");
+  const std::uint64_t hedge_count = get_probe_count("contents.pack_hedged");
+  publish_files(3s);
+  EXPECT_LE(get_probe_count("contents.pack_written") - pack_count, 12U);
+  EXPECT_EQ(get_probe_count("contents.pack_hedged"), hedge_count);
+  for (const auto& outcome : outcomes) EXPECT_TRUE(wait_for_result(outcome));
+}
+
 TEST_F(Packs, AHungStoreDelaysOnlyPublicationsAndMultipliesNoPuts) {
   NodeOptions options;
   options.authority.max_mutation_count = 64;

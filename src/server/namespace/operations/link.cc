@@ -3,20 +3,8 @@
 
 namespace fieldlock {
 
-namespace {
-
-std::expected<NameSlot, Status> look_up_replaced_name(MutationPlanner& planner) {
-  auto slot = planner.look_up(planner.get_mutation().target);
-  if (!slot) return slot;
-  const Status status = slot->entry ? planner.check_removal(*slot, false) : planner.check_insertion(*slot);
-  if (status != Status::ok) return std::unexpected(status);
-  return slot;
-}
-
-}  // namespace
-
 Status plan_operation(MutationPlanner& planner, const LinkOperation& operation) {
-  const auto slot = operation.should_replace ? look_up_replaced_name(planner) : planner.look_up_new_name();
+  const auto slot = operation.should_replace ? planner.look_up_replaced_name() : planner.look_up_new_name();
   // As in Linux, this check follows that of the name, and precedes that of its directory.
   if (operation.is_protected && (slot || slot.error() == Status::access_denied)) {
     const auto [type, ownership] = planner.read_ownership(operation.inode);

@@ -8,11 +8,12 @@ namespace fieldlock {
 
 /// Bounds and timeouts of an authority's work on file contents.
 struct ContentOptions {
-  /// While a pack is being written, the next one starts no sooner than this after it.
+  /// While a pack is being written, the next one starts no sooner than this after it, nor than the recent
+  /// latency of a PUT. So a saturated store gets larger packs, and not more.
   Duration pack_interval = 20ms;
   std::size_t max_concurrent_pack_count = 4;
   std::size_t max_pack_bytes = std::size_t{4} << 20U;
-  /// A PUT that takes this long is repeated once, under another name.
+  /// A PUT that takes this long, and 3 times the recent latency, is repeated once, under another name.
   Duration hedge_delay = 200ms;
   /// Of the publications that wait for the store. Further ones are refused, and their clients resend them.
   std::size_t max_waiting_bytes = std::size_t{16} << 20U;

@@ -18,15 +18,24 @@ bool has_valid_checksums(InodeId inode, const Publication& publication) {
   return payload.empty();
 }
 
-/// Counts `publication` in `count` and `byte_count` while the result exists.
-[[nodiscard]] auto count_wait(const Publication& publication, std::size_t& count, std::size_t& byte_count) {
-  const std::size_t size = get_max_encoded_size(publication);
+/// Counts `request` in `count` and `byte_count` while the result exists.
+[[nodiscard]] auto count_wait(const auto& request, std::size_t& count, std::size_t& byte_count) {
+  const std::size_t size = get_max_encoded_size(request);
   ++count;
   byte_count += size;
   return absl::Cleanup{[&count, &byte_count, size] {
     --count;
     byte_count -= size;
   }};
+}
+
+PublicationStager::Staging make_staging(StoreResult<Packer::Placement> placement, InodeId new_inode = {}) {
+  if (!placement && placement.error().kind != StoreErrorKind::no_space) return {.is_refused = true};
+  if (!placement) return {.publication = StagedPublication{Status::no_space}};
+  const ObjectId pack = *placement->pack;
+  return {.publication =
+              StagedPublication{Status::ok, pack.epoch, pack, placement->row, placement->offset, new_inode},
+          .placement = std::move(*placement)};
 }
 
 }  // namespace
@@ -41,8 +50,7 @@ Task<bool> PublicationStager::wait_until_applicable(InodeId inode, ClientId clie
     });
     if (state != PublicationState::awaits_trim) co_return state == PublicationState::applicable;
     // The plan then answers Status::retry.
-    if (waiting_count_ >= options_.max_waiting_count || waiting_bytes_ >= options_.max_waiting_bytes)
-      co_return false;
+    if (is_full()) co_return false;
     const auto wait = count_wait(publication, waiting_count_, waiting_bytes_);
     context_.counters.record("contents.trim_awaited");
     co_await trimmer_.wait_for_trim(inode);
@@ -69,15 +77,9 @@ Task<Status> PublicationStager::find_blocks(InodeId inode, const Publication& pu
   co_return Status::ok;
 }
 
-Task<Status> PublicationStager::pack_payload(InodeId inode, const Publication& publication,
-                                             Staging& staging) {
-  StoreResult<Packer::Placement> placement =
-      co_await packer_.pack_payload(inode, publication.payload_pieces, publication.payload);
-  if (!placement)
-    co_return placement.error().kind == StoreErrorKind::no_space ? Status::no_space : Status::retry;
-  staging.pack = std::move(placement->pack);
-  staging.publication = {Status::ok, staging.pack->epoch, *staging.pack, placement->row, placement->offset};
-  co_return Status::ok;
+auto PublicationStager::refuse_publication() -> Staging {
+  context_.counters.record("contents.publication_delayed");
+  return {.is_refused = true};
 }
 
 auto PublicationStager::stage_publication(InodeId inode, ClientId client, const Publication& publication)
@@ -87,18 +89,26 @@ auto PublicationStager::stage_publication(InodeId inode, ClientId client, const 
     co_return {.publication = StagedPublication{Status::invalid_argument}};
   const bool needs_pack = !is_payload_inline(publication);
   if (!needs_pack && publication.blocks.empty()) co_return {.publication = StagedPublication{}};
-  if (waiting_count_ >= options_.max_waiting_count || waiting_bytes_ >= options_.max_waiting_bytes) {
-    context_.counters.record("contents.publication_delayed");
-    co_return {.is_refused = true};
-  }
+  if (is_full()) co_return refuse_publication();
   const auto wait = count_wait(publication, waiting_count_, waiting_bytes_);
   const NamespaceEpoch epoch = co_await store_.wait_for_epoch();
-  Staging staging{.publication = StagedPublication{.epoch = epoch}};
-  Status status = Status::ok;
-  if (store_.get_location().is_directory()) status = co_await find_blocks(inode, publication, epoch);
-  if (status == Status::ok && needs_pack) status = co_await pack_payload(inode, publication, staging);
-  if (status == Status::ok) co_return staging;
-  co_return {.is_refused = status == Status::retry, .publication = StagedPublication{status}};
+  if (store_.get_location().is_directory() && !publication.blocks.empty()) {
+    if (const Status status = co_await find_blocks(inode, publication, epoch); status != Status::ok)
+      co_return {.is_refused = status == Status::retry, .publication = StagedPublication{status}};
+  }
+  if (!needs_pack) co_return {.publication = StagedPublication{.epoch = epoch}};
+  const Packer::Payload payload{inode, publication.payload_pieces, publication.payload};
+  co_return make_staging(co_await packer_.pack_payload(payload));
+}
+
+auto PublicationStager::stage_new_file(InodeId new_inode, const PublishOperation& publish) -> Task<Staging> {
+  if (!space_.has_store) co_return {.publication = StagedPublication{Status::not_supported}};
+  if (is_full()) co_return refuse_publication();
+  const auto wait = count_wait(publish, waiting_count_, waiting_bytes_);
+  co_await store_.wait_for_epoch();
+  const FileRange piece{0, publish.bytes.size()};
+  const Packer::Payload payload{new_inode, {&piece, 1}, publish.bytes, /*has_checksums=*/false};
+  co_return make_staging(co_await packer_.pack_payload(payload), new_inode);
 }
 
 }  // namespace fieldlock

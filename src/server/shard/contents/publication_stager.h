@@ -15,7 +15,7 @@ class PublicationStager {
     bool is_refused = false;  ///< This copy must do nothing. Its client sends it again after a backoff.
     /// Absent if the publication could not apply. The plan tells why.
     std::optional<StagedPublication> publication;
-    ShardStore::OpenPack pack;  ///< It must outlive the plan.
+    std::optional<Packer::Placement> placement;  ///< It must outlive the plan.
   };
 
   PublicationStager(ServerContext context, ShardNamespace& space, ShardStore& store, Trimmer& trimmer,
@@ -24,12 +24,22 @@ class PublicationStager {
 
   /// The arguments must outlive the task.
   Task<Staging> stage_publication(InodeId inode, ClientId client, const Publication& publication);
+  /// Packs the bytes of `publish` as those of `new_inode`.
+  Task<Staging> stage_new_file(InodeId new_inode, const PublishOperation& publish);
+  /// Declares that the plan of `staging` has ended without a change.
+  void discard_staging(const Staging& staging) {
+    if (staging.placement) packer_.discard_payload(*staging.placement);
+  }
 
  private:
+  /// Returns whether too many publications wait for the store.
+  [[nodiscard]] bool is_full() const {
+    return waiting_count_ >= options_.max_waiting_count || waiting_bytes_ >= options_.max_waiting_bytes;
+  }
+  Staging refuse_publication();
   Task<bool> wait_until_applicable(InodeId inode, ClientId client, const Publication& publication);
   /// Yields Status::retry if the store does not answer.
   Task<Status> find_blocks(InodeId inode, const Publication& publication, NamespaceEpoch epoch);
-  Task<Status> pack_payload(InodeId inode, const Publication& publication, Staging& staging);
 
   ServerContext context_;
   ShardNamespace& space_;
