@@ -64,3 +64,11 @@ def test_the_child_of_a_fork_closes_an_inherited_client(client: fieldlock.Client
         os._exit(0)
     assert os.waitpid(process_id, 0)[1] == 0
     assert client.read("/fork") == b"abc"
+
+
+def test_a_temporary_path_can_be_renamed_to_its_final_path(client: fieldlock.Client) -> None:
+    path = fieldlock.make_temporary_path("/final\udcff")
+    assert path.startswith("/.final\udcff.tmp.")
+    client.publish(path, b"abc")
+    client.rename(path, "/final\udcff")
+    assert client.read("/final\udcff") == b"abc"
