@@ -11,11 +11,11 @@ TEST_F(PublishFileTest, OneMutationStoresTheBytesInlineOrInAPack) {
   std::uint64_t total_bytes = 0;
   for (const std::size_t size : {0UL, 1UL, max_inline_bytes, max_inline_bytes + 1, max_published_bytes}) {
     SCOPED_TRACE(size);
-    const std::uint64_t mutation_count = get_probe_count("mutation.executed");
+    const std::uint64_t mutation_count = admin->process.get_last_sequence();
     const std::size_t object_count = count_objects();
     const std::string path = "/" + std::to_string(size);
     const InodeId inode = execute(*admin, PublishFile{path, make_bytes(size)}).value().inode;
-    EXPECT_EQ(get_probe_count("mutation.executed"), mutation_count + 1);
+    EXPECT_EQ(admin->process.get_last_sequence(), mutation_count + 1);
     EXPECT_EQ(count_objects(), object_count + (size > max_inline_bytes ? 1 : 0));
     EXPECT_EQ(get_attributes(path).inode, inode);
     EXPECT_EQ(read_file(*admin, inode), make_bytes(size));
