@@ -85,7 +85,7 @@ bool add_size_delta(Execution& execution, InodeId inode, std::uint64_t new_size)
   const InodeId holder =
       execution.observe<Links>({inode, Field::links}, Check::field_group, false, get_holder)
           .value_or(InodeId{});
-  if (holder == InodeId{}) return false;
+  if (holder == InodeId{}) return execution.get_model().get_inode(inode).is_retained;
   const auto size = static_cast<std::int64_t>(new_size);
   execution.add_delta(holder, Statistic::byte_count, Range{size, size} + -get_size_range(execution, inode));
   order_byte_change(execution, inode, holder);

@@ -36,6 +36,7 @@ struct InodeModel {
   bool is_untracked = false;
   /// Too many changes of its links were concurrent. Its bytes and its parent are no longer checked.
   bool has_untracked_links = false;
+  bool is_retained = false;  ///< It has contents, so it can outlive its last name.
   std::string_view link_target;
   std::vector<InodeId> parents;  ///< Directories that may ever have held it.
   std::vector<std::string_view> xattr_names;
@@ -75,6 +76,7 @@ class Model {
 
   /// Returns false if `inode` was already added.
   bool add_inode(InodeId inode, FileType type, std::string_view link_target = {});
+  void retain_inode(InodeId inode) { inodes_.at(inode).is_retained = true; }
   /// Records that replies name the inode `placeholder` as `number`.
   void identify_placeholder(InodeId placeholder, InodeId number) {
     placeholders_.emplace(number, placeholder);

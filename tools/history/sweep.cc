@@ -81,13 +81,14 @@ void Sweep::add_created_inodes() {
     const Call& call = calls_[index];
     const auto* symlink = std::get_if<Symlink>(call.request);
     const bool is_mkdir = std::holds_alternative<Mkdir>(*call.request);
-    const bool is_file =
-        std::holds_alternative<Create>(*call.request) || std::holds_alternative<PublishFile>(*call.request);
+    const auto* publish = std::get_if<PublishFile>(call.request);
+    const bool is_file = publish != nullptr || std::holds_alternative<Create>(*call.request);
     if (symlink == nullptr && !is_mkdir && !is_file) continue;
     const InodeId inode = get_created_inode(call, index);
     const bool is_new = symlink != nullptr
                             ? model_.add_inode(inode, FileType::symlink, symlink->target)
                             : model_.add_inode(inode, is_mkdir ? FileType::directory : FileType::file);
+    if (publish != nullptr && !publish->bytes.empty()) model_.retain_inode(inode);
     if (is_new && inode != InodeId{}) continue;
     report_.add_violation(Check::name, call.record_index, describe_call(call) + " reuses an inode number");
     is_stopped_ = true;

@@ -38,16 +38,15 @@ Status set_owner(const Credentials& credentials, const PublishOperation& operati
 void write_contents(Workspace& workspace, LocalInode& inode, const PublishOperation& operation,
                     const StagedPublication* staged) {
   MapState map{.generation = 1, .version = 1};
-  if (const FileRange range{0, operation.bytes.size()}; range.length != 0) {
-    ExtentEditor editor{workspace, inode.id, map};
-    if (staged == nullptr) {
-      editor.write_extent({range, InlineSource{operation.bytes}});
-    } else {
-      editor.declare_object(staged->pack, staged->pack_row);
-      editor.write_extent({range, PieceSource{staged->pack, staged->payload_offset}});
-    }
-    editor.write_changes();
+  const FileRange range{0, operation.bytes.size()};
+  ExtentEditor editor{workspace, inode.id, map};
+  if (staged == nullptr) {
+    editor.write_extent({range, InlineSource{operation.bytes}});
+  } else {
+    editor.declare_object(staged->pack, staged->pack_row);
+    editor.write_extent({range, PieceSource{staged->pack, staged->payload_offset}});
   }
+  editor.write_changes();
   set_map_state(inode.row, map);
 }
 
@@ -56,10 +55,9 @@ void write_contents(Workspace& workspace, LocalInode& inode, const PublishOperat
 Status plan_operation(MutationPlanner& planner, const PublishOperation& operation) {
   Planner& plan = planner.get_planner();
   Workspace& workspace = plan.get_workspace();
-  const bool has_store = workspace.get_namespace().has_store;
   const auto slot = operation.no_replace ? planner.look_up_new_name() : planner.look_up_replaced_name();
   if (!slot) return slot.error();
-  if (!has_store && !operation.bytes.empty()) return Status::not_supported;
+  if (!workspace.get_namespace().has_store && !operation.bytes.empty()) return Status::not_supported;
   const StagedPublication* staged = planner.get_staged_publication();
   check((staged != nullptr) == (operation.bytes.size() > max_inline_bytes),
         "the bytes of a publish are staged unless they are inline");
@@ -76,7 +74,7 @@ Status plan_operation(MutationPlanner& planner, const PublishOperation& operatio
   if (status == Status::ok) status = add_xattrs(planner, inode, operation.xattrs);
   if (status == Status::ok && slot->entry) status = planner.remove_link(*slot->entry);
   if (status != Status::ok) return status;
-  if (has_store) write_contents(workspace, inode, operation, staged);
+  if (!operation.bytes.empty()) write_contents(workspace, inode, operation, staged);
   planner.change_size(inode, operation.size);
   if (operation.mtime_ns) inode.row.size.mtime_ns = *operation.mtime_ns;
   planner.put_entry(*slot, {inode.id, FileType::file});
