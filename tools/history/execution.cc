@@ -104,7 +104,8 @@ bool Execution::has_permission(InodeId inode, std::uint32_t access_mask) {
 bool Execution::is_existing(InodeId inode) {
   if (model_.has_untracked_links(inode)) return guess(Check::field_group);
   const auto has_link = [](const Links& links) { return !links.empty(); };
-  const std::optional<bool> is_linked = observe<Links>({inode, Field::links}, Check::field_group, false, has_link);
+  const std::optional<bool> is_linked =
+      observe<Links>({inode, Field::links}, Check::field_group, false, has_link);
   return is_linked && (*is_linked || (model_.get_inode(inode).is_retained && guess(Check::field_group)));
 }
 
