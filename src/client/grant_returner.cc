@@ -75,7 +75,7 @@ void GrantReturner::append_written_keys(const Mutation& mutation, std::vector<Gr
         } else if constexpr (OneOf<Operation, LinkOperation>) {
           append_absent_name(target, keys);
           append_groups(operation.inode, Groups::link, keys);
-        } else if constexpr (OneOf<Operation, UnlinkOperation, RmdirOperation>) {
+        } else if constexpr (OneOf<Operation, UnlinkOperation, RmdirOperation, PublishOperation>) {
           append_name(target, Groups::simple, keys);
         } else if constexpr (OneOf<Operation, RenameOperation>) {
           append_name(target, Groups::link, keys);

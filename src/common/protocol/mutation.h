@@ -224,13 +224,6 @@ inline bool is_creation(const Operation& operation) {
          std::holds_alternative<SymlinkOperation>(operation);
 }
 
-/// Returns whether `operation` makes a new inode.
-inline bool is_creation(const Operation& operation) {
-  return std::holds_alternative<CreateOperation>(operation) ||
-         std::holds_alternative<MkdirOperation>(operation) ||
-         std::holds_alternative<SymlinkOperation>(operation);
-}
-
 /// An explicit lock that the client believes it holds. A write to one of `groups` fails with lock_lost unless
 /// the lock is still held under `token`.
 struct Fence {
