@@ -15,6 +15,7 @@
 #include "mount/fuse/device.h"
 #include "mount/fuse/mount_table.h"
 #include "mount/operations/lock_operations.h"
+#include "mount/store_path/node_reporter.h"
 #include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
@@ -157,6 +158,8 @@ OrError<> FuseSession::serve_requests() {
   const std::jthread watcher{[this](const std::stop_token& stop_token) {
     file_system_.dentry_updater.watch_working_directories(stop_token);
   }};
+  const std::jthread reporter{
+      [this](const std::stop_token& stop_token) { report_kernel_files(file_system_, stop_token); }};
   return file_system_.loop.serve_session(session_.get(), std::move(hooks_));
 }
 

@@ -18,10 +18,9 @@ def call_as_writer(directory, _):
 
 
 def call_with_other_sizes(directory, _):
-    """The second size exceeds only the limit of a data directory on ext4. Other file systems accept it."""
     path = directory / "file"
     results = []
-    for mode, offset in itertools.product((0o4666, 0o2676), (0, 1 << 50)):
+    for mode, offset in itertools.product((0o4666, 0o2676), (0, 1 << 62)):
         path.touch()
         path.chmod(mode)
         descriptor = os.open(path, os.O_WRONLY)

@@ -1,6 +1,6 @@
-"""A size or time that the library sets is not ordered after the returned writes of a killed mount.
+"""A size or time that the library sets is not ordered after the synced writes of a killed mount.
 
-Steps: on mount A, write 1,000 bytes to each of three new files. Kill A. With the library, truncate the first to 500
+Steps: on mount A, write and sync 1,000 bytes of three new files. Kill A. With the library, truncate the first to 500
 bytes, extend the second to 2,000, and set the mtime of the third. Read and stat them on mount B.
 Expected: the written bytes below the new size are there, and the mtime is the one that was set.
 --control does not kill A.
@@ -21,7 +21,7 @@ def run_steps(deployment):
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
     client = deployment.open_client()
     for name in ("shrunk", "extended", "timed", "untouched"):
-        os.write(os.open(mount_a / name, os.O_WRONLY | os.O_CREAT), CONTENT)
+        os.write(os.open(mount_a / name, os.O_WRONLY | os.O_CREAT | os.O_SYNC), CONTENT)
     if not IS_CONTROL:
         deployment.stop_mount("a", signal.SIGKILL)
     client.truncate("/shrunk", 500)

@@ -3,8 +3,8 @@
 Steps: two databases have 300 rows of value 0. On mount A, one connection reads a row of the first in a transaction, and
 one updates a row of the second. Pause A until mount B has updated all rows of both to 1. Other processes on A query the
 first database and read its file. The reader then reads all rows, and both connections roll back and query again.
-Expected: the transaction reads value 0 or fails, and the next ones read value 1. --control omits the pause, and
-updates after the rollbacks.
+Expected: the transaction reads value 0 or fails, and the next ones read value 1. The writer, whose writes are lost, may
+have to reconnect first. --control omits the pause, and updates after the rollbacks.
 """
 import contextlib
 import signal
@@ -53,6 +53,9 @@ def run_steps(deployment):
             connection.rollback()
     if IS_CONTROL:
         shell.communicate(updates)
+    if not IS_CONTROL and read_values(writer) == "error":
+        writer.close()
+        writer = sqlite3.connect(mount_a / NAMES[1])
     for role, connection in (("reader", reader), ("writer", writer)):
         values = read_values(connection)
         check_condition(values == [1], f"the {role}'s next transaction read the values {values}")

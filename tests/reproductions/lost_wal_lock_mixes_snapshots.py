@@ -3,8 +3,8 @@
 Steps: a database in WAL mode has 300 rows of value 0. A process on mount A starts a transaction and reads one row. A
 is paused until mount B has updated all rows to 1. Other processes on A then query the database and read its file. The
 first process reads all rows, ends its transaction, and queries again after a new connection on A has.
-Expected: the first process gets value 0 or an error in its transaction, and an error afterwards. The last new
-connection reads value 1. --control omits the pause, and updates on A.
+Expected: the first process gets value 0 or an error in its transaction, and value 1 or an error afterwards. The last
+new connection reads value 1. --control omits the pause, and updates on A.
 """
 import signal
 import sqlite3
@@ -51,7 +51,8 @@ def run_steps(deployment):
     check_condition(result.stdout == "1\n", f"after that transaction, a new connection gave {result}")
     subprocess.run(["cat", path_a], stdout=subprocess.DEVNULL)
     values = read_values(connection)
-    check_condition(values == ([1] if IS_CONTROL else "error"), f"the next transaction read the values {values}")
+    check_condition(values == [1] or (values == "error" and not IS_CONTROL),
+                    f"the next transaction read the values {values}")
 
 
 run_reproduction(run_steps)

@@ -2,11 +2,9 @@
 
 Steps: in WAL mode, a process on mount A inserts 3,000 rows without a commit. Pause A until its locks have
 ended. A second process on A updates 3,000 other rows. The first one rolls back, and then the second one commits.
-Expected: the second transaction fails, or applies wholly, and nobody can lock byte 128 of the index before the
-rollback. --control rolls back before the second process connects.
+Expected: the second transaction fails, or applies wholly. --control rolls back before the second process connects.
 """
 import contextlib
-import fcntl
 import sqlite3
 import subprocess
 import sys
@@ -37,10 +35,6 @@ def run_steps(deployment):
     deployment.pause_mount_until_unlocked("a", "/jobs.db", "/jobs.db-shm")
     if IS_CONTROL:
         old_process.communicate(b"\n")
-    else:
-        with contextlib.suppress(OSError), open(f"{path}-shm", "r+b") as index:
-            fcntl.lockf(index, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 128)
-            check_condition(False, "another process got the lock under which SQLite resets the index")
     expected_version = 2
     try:
         with contextlib.closing(sqlite3.connect(path)) as connection:

@@ -6,6 +6,7 @@ lease.
 Expected: each holder reads the value that the previous holder wrote, or that one's pwrite or unlock
 failed. --control does not pause.
 """
+import errno
 import fcntl
 import os
 import signal
@@ -23,13 +24,21 @@ def increment_counter(path, offset, deadline):
     descriptor = os.open(path, os.O_RDWR)
     expected_values, increment_count, lost_count = {0}, 0, 0
     while time.monotonic() < deadline:
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 8, offset)
-        value = int.from_bytes(os.pread(descriptor, 8, offset), "little")
-        lost_count += value not in expected_values
-        os.pwrite(descriptor, (value + 1).to_bytes(8, "little"), offset)
-        unlock_error = capture_result(fcntl.lockf, descriptor, fcntl.LOCK_UN, 8, offset)
-        expected_values = {value, value + 1} if unlock_error == "EIO" else {value + 1}
-        increment_count += 1
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 8, offset)
+            value = int.from_bytes(os.pread(descriptor, 8, offset), "little")
+            lost_count += value not in expected_values
+            expected_values = {value, value + 1}
+            os.pwrite(descriptor, (value + 1).to_bytes(8, "little"), offset)
+            fcntl.lockf(descriptor, fcntl.LOCK_UN, 8, offset)
+            expected_values = {value + 1}
+            increment_count += 1
+        except OSError as error:
+            # A descriptor whose writes are lost stays unusable, also for a new lock.
+            if IS_CONTROL or error.errno not in (errno.EIO, errno.ENOLCK):
+                raise
+            capture_result(os.close, descriptor)
+            descriptor = os.open(path, os.O_RDWR)
     return increment_count, lost_count, capture_result(os.close, descriptor)
 
 
@@ -47,6 +56,7 @@ def run_steps(deployment):
         time.sleep(2)
         deployment.mount_processes["a"].send_signal(signal.SIGCONT)
     increment_counts, lost_counts, close_results = zip(*(wait() for wait in waiters))
+    assert all(increment_counts)
     check_condition(not any(lost_counts), f"{sum(lost_counts)} of {sum(increment_counts)} increments were lost after a "
                                           f"successful unlock; results of the final close: {set(close_results)}")
 

@@ -3,7 +3,8 @@
 Steps: a process on mount A begins a transaction in WAL mode and inserts a row. Mount A is paused beyond the lock
 lease. A process on mount B then opens the database, and commits 20 rows with synchronous=FULL. Mount A resumes,
 and its process commits. Then both processes exit without closing the database.
-Expected: the database is intact, and has every row whose commit succeeded. The commit on A may fail.
+Expected: the database is intact, and has every row whose commit succeeded. The commit on A may fail, also by
+SIGBUS.
 --control rolls the transaction on A back instead.
 """
 import multiprocessing
@@ -38,10 +39,16 @@ def start_connection(path):
     pipe, child_pipe = multiprocessing.Pipe()
     process = multiprocessing.get_context("fork").Process(target=serve_statements, args=(path, child_pipe))
     process.start()
+    child_pipe.close()
 
     def send_statements(*statements):
-        pipe.send(statements)
-        return pipe.recv() if statements else process.join()
+        try:
+            pipe.send(statements)
+            return pipe.recv() if statements else process.join()
+        except (EOFError, BrokenPipeError):
+            process.join()
+            assert process.exitcode == -signal.SIGBUS
+            return "SIGBUS"
 
     return send_statements
 

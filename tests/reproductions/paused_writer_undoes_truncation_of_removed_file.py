@@ -1,6 +1,6 @@
 """A mount that was paused for one lease shows the truncated bytes of an open file that another mount has removed.
 
-Steps: mount A creates a file, writes 5,000 bytes and is paused. Mount B truncates the file to 12 bytes, reads it and
+Steps: mount A creates a file, syncs 5,000 bytes and is paused. Mount B truncates the file to 12 bytes, reads it and
 removes it. A resumes after about 3 s, far within the retention, and reads its descriptor.
 Expected: the open file has the 12 bytes that it had at the removal. --control omits the pause.
 """
@@ -18,6 +18,7 @@ def run_steps(deployment):
     mount_a, mount_b = deployment.start_mount("a"), deployment.start_mount("b")
     descriptor = os.open(mount_a / "file", os.O_CREAT | os.O_RDWR)
     os.write(descriptor, b"x" * 5000)
+    os.fsync(descriptor)
     if not IS_CONTROL:
         deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
     os.truncate(mount_b / "file", 12)

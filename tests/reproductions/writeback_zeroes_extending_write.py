@@ -3,7 +3,7 @@
 Steps: a thread stores into a mapping of a file of 100 bytes, and another adds 100 bytes with pwrite. The mount is
 paused after the kernel has copied those into the page, and before it reads the request. A close, or a call of
 sync_file_range, then writes the page back. To find that moment, the write's buffer maps a file of a paused mount.
-Not every kernel since Linux 6.17 zeroes the page beyond its size there, so the script also stores those zeros.
+Some kernels since Linux 6.17 zero the page beyond its size there.
 Then the same calls run freely. All steps are repeated on a mount that may not trace its callers.
 Expected: a write that succeeds is in the file, on both mounts, and so is each store. Only the second mount fails a
 write, and only beside a writeback. --control omits the stores.
@@ -22,7 +22,6 @@ from harness import LIBC, MissedRaceError, capture_result, check_condition, run_
 
 IS_CONTROL = "--control" in sys.argv
 RECORD = b"r" * 100
-ZEROED_BYTES = len(RECORD) if tuple(map(int, os.uname().release.split(".")[:2])) >= (6, 17) else 0
 SYNC_FILE_RANGE_WRITE = 2
 PR_CAPBSET_DROP, CAP_SYS_PTRACE = 24, 19
 RACE_DURATION_S = float(os.environ.get("RACE_DURATION_S", "1"))
@@ -71,15 +70,12 @@ def check_paused_write(deployment, mount, write_back):
     pause_process(processes[mount])
     processes["other"].send_signal(signal.SIGCONT)
     wait_for_stack(writer, lambda stack: "fuse_perform_write" in stack and "fault" not in stack)
-    # The kernel's own writeback may have made the page read-only, and a store would then wait for the mount.
     threads = [writer] if IS_CONTROL else [
-        writer,
-        start_thread(lambda stack: "fault" in stack, ctypes.memset, ctypes.addressof(mapping) + 100, 0, ZEROED_BYTES),
-        start_thread(lambda stack: "fuse" in stack or "folio" in stack, write_back, descriptor)]
+        writer, start_thread(lambda stack: "fuse" in stack or "folio" in stack, write_back, descriptor)]
     processes[mount].send_signal(signal.SIGCONT)
     for thread in threads:
         thread.join()
-    if mount == "restricted" and results[0] == "ETIMEDOUT":
+    if mount == "restricted" and results[0] == "EIO":
         results.append(os.pwrite(descriptor, RECORD, 100))
     os.fsync(descriptor)
     contents = [os.pread(descriptor, 4096, 0), source_path.with_name(name).read_bytes()]
@@ -136,7 +132,7 @@ def check_racing_writes(deployment, mount):
         zero_count += os.pread(descriptor, size.value, 0).count(0)
         zero_count += (deployment.root / "other" / path.name).read_bytes()[:size.value].count(0)
         os.close(descriptor)
-    check_condition(zero_count == 0 and set(errors) <= ({"ETIMEDOUT"} if mount == "restricted" else set()),
+    check_condition(zero_count == 0 and set(errors) <= ({"EIO"} if mount == "restricted" else set()),
                     f"{mount}: {write_count} racing writes gave {len(errors)} errors and left {zero_count} zeros")
 
 

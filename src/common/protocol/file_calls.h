@@ -110,13 +110,14 @@ struct RecallAnswer {
 
 /// Restarts the retention of the nameless files among `inodes`. Even an empty one lets retentions advance.
 struct RetentionReport {
-  using Reply = std::monostate;
-  std::vector<InodeId> inodes;  ///< Of one shard, and at most max_reported_file_count.
+  using Reply = std::vector<InodeId>;  ///< Those files. An empty report has no such reply.
+  std::vector<InodeId> inodes;         ///< Of one shard, and at most max_reported_file_count.
 };
 
 struct FileResult {
   Status status = Status::ok;
-  std::variant<std::monostate, StoreDescription, MapPage, std::vector<std::string>, SizeGroup, std::string>
+  std::variant<std::monostate, StoreDescription, MapPage, std::vector<std::string>, SizeGroup, std::string,
+               std::vector<InodeId>>
       reply;
 };
 

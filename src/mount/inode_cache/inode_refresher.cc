@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <iterator>
 #include <thread>
 #include <tuple>
 #include <utility>
@@ -76,6 +77,21 @@ bool InodeRefresher::refresh_ownership(InodeId inode, Duration walk_timeout) {
   return error_number == 0;
 }
 
+void InodeRefresher::start_revalidation(const std::vector<InodeId>& removed_files) {
+  std::vector<CachedPath> paths;
+  for (const InodeId file : removed_files)
+    std::ranges::move(names_.list_paths(file), std::back_inserter(paths));
+  if (paths.empty() || state_->is_revalidating.exchange(true)) return;
+  // The thread may fail before it runs the action.
+  const std::shared_ptr<void> end{nullptr,
+                                  [state = state_](void* /*pointer*/) { state->is_revalidating = false; }};
+  start_thread({.inode = root_inode, .is_revalidation = true, .paths = {CachedPath{}}},
+               [end, paths = std::move(paths)](int root) {
+                 for (const CachedPath& path : paths) close_descriptor(open_cached_path(root, path));
+                 return 0;
+               });
+}
+
 bool InodeRefresher::is_refresh_thread(pid_t thread_id) {
   if (!state_->has_refreshes) return false;
   const std::scoped_lock lock{state_->mutex};
@@ -114,7 +130,8 @@ int InodeRefresher::open_inode(State& state, const Refresh& refresh, dev_t devic
 int InodeRefresher::run_action(State& state, const MountLocator& locator, const Refresh& refresh,
                                const Action& action) {
   const auto report_failure = [&](std::string_view reason) {
-    if (state.has_reported_failure.exchange(true)) return;
+    // A revalidation corrects no inode, and fails whenever the mount stops during it.
+    if (refresh.is_revalidation || state.has_reported_failure.exchange(true)) return;
     print_diagnostic("fieldlock", fmt::format("cannot correct the kernel's mode or owner of inode {}: {}",
                                               std::to_underlying(refresh.inode), reason));
   };
@@ -131,7 +148,7 @@ int InodeRefresher::run_action(State& state, const MountLocator& locator, const 
   }
   {
     const std::scoped_lock lock{state.mutex};
-    state.refreshes.at(::gettid()).is_reading_ownership = true;
+    state.refreshes.at(::gettid()).is_reading_ownership = !refresh.is_revalidation;
   }
   const int result = action(node);
   close_descriptor(node);

@@ -35,7 +35,11 @@ class InodeRefresher {
   /// must end first.
   [[nodiscard]] bool refresh_ownership(InodeId inode, Duration walk_timeout = default_walk_timeout);
 
-  /// Returns whether a request of `thread_id` comes from refresh_ownership.
+  /// Looks up the cached names of `removed_files`, so that the kernel drops those dentries and no others. It
+  /// returns at once, and has no effect while an earlier call runs.
+  void start_revalidation(const std::vector<InodeId>& removed_files);
+
+  /// Returns whether a request of `thread_id` comes from one of those methods.
   [[nodiscard]] bool is_refresh_thread(pid_t thread_id);
   /// Waits for the calls of refresh_ownership that have opened `inode`, which a stream of writes would
   /// otherwise starve.
@@ -44,6 +48,7 @@ class InodeRefresher {
  private:
   struct Refresh {
     InodeId inode{};
+    bool is_revalidation = false;
     bool is_reading_ownership = false;  ///< It has opened `inode`, and so waits for no lock.
     std::uint64_t sequence = 0;
     std::vector<CachedPath> paths;  ///< Of `inode`, for a process without CAP_DAC_READ_SEARCH.
@@ -57,6 +62,7 @@ class InodeRefresher {
     std::atomic<bool> has_refreshes = false;
     std::atomic<bool> lacks_capability = false;
     std::atomic<bool> has_reported_failure = false;
+    std::atomic<bool> is_revalidating = false;
   };
   /// Takes an O_PATH descriptor, and returns 0 or an errno.
   using Action = std::function<int(int)>;
@@ -66,7 +72,7 @@ class InodeRefresher {
   /// The working directory must be the mount's root. Returns -1 and sets errno after a failure.
   [[nodiscard]] static int open_inode(State& state, const Refresh& refresh, dev_t device);
   /// The result is 0 or an errno.
-  [[nodiscard]] std::future<int> start_thread(Refresh refresh, Action action);
+  std::future<int> start_thread(Refresh refresh, Action action);
 
   const MountLocator& locator_;
   const CachedNames& names_;

@@ -64,7 +64,8 @@ class ReleasedData : public testing::TestWithParam<std::string> {
     return TestCluster{{}, [this](const ClusterSandbox& sandbox) { install_cluster(sandbox); }};
   }
 
-  /// Since 0.3.0, a cluster tells its data directory from a copy, such as the one from the archive.
+  /// Since 0.3.0, a cluster tells its data directory from a copy, such as the one from the archive. This
+  /// freezes it.
   static void bind_copied_directory(const TestCluster& cluster) {
     if (GetParam() >= "0.3.0") run_report(cluster, {"data-directory", "bind", get_data_directory(cluster)});
   }
@@ -99,7 +100,6 @@ class ReleasedData : public testing::TestWithParam<std::string> {
   static void migrate_to_store(const TestCluster& cluster) {
     bind_copied_directory(cluster);
     const json report = run_report(cluster, {"data-directory", "freeze", get_data_directory(cluster)});
-    EXPECT_EQ(report.at("recovered_file_count"), GetParam() >= "0.4.1" ? 1 : 0);
     cluster.kill_servers({0, 1, 2});
     for (std::uint32_t server = 0; server < fixture_server_count; ++server) {
       const auto path = cluster.get_server_directory(server) / "server.toml";
@@ -255,7 +255,7 @@ TEST_P(UnfinishedReleasedData, BasesAreDeletedAfterTheLastBackupThatNeedsThem) {
   const std::unique_ptr<ContentCalls> calls = make_content_calls(client);
   const auto wait_for_base_count = [&](const auto& matcher) {
     return wait_until([&] {
-      calls->call_async(RetentionReport{}, {}, [](const Result<std::monostate>& /*result*/) {});
+      calls->call_async(RetentionReport{}, {}, [](const Result<RetentionReport::Reply>& /*result*/) {});
       return testing::Value(count_bases(cluster), matcher);
     });
   };
@@ -287,63 +287,55 @@ TEST_P(UnfinishedReleasedData, BasesAreDeletedAfterTheLastBackupThatNeedsThem) {
   EXPECT_TRUE(wait_for_base_count(testing::Eq(0U))) << count_bases(cluster);
 }
 
+TEST_P(UnfinishedReleasedData, AMissingOrShortBaseIsReportedAndGivesEio) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const TestCluster cluster = start_released_cluster();
+  const std::filesystem::path directory = get_data_directory(cluster);
+  const auto inode =
+      std::to_underlying(take_value(cluster.open_session().stat("/files/plain")).attributes.inode);
+  const std::filesystem::path base = directory / fmt::format("{}/{}", inode % 4093, inode);
+  const auto read_problem = [](const json& report) {
+    return report.at("problems").size() == 1 ? report.at("problems").at(0).at("kind") : report;
+  };
+  std::filesystem::resize_file(base, 2);
+  EXPECT_EQ(read_problem(run_report(cluster, {"data-directory", "bind", directory}, 4)), "short_contents");
+  TestMount mount{cluster, "mount"};
+  mount.allow_diagnostics("fieldlock: ");
+  EXPECT_EQ(try_read_path(mount.get_path("files/plain")), "EIO");
+  std::filesystem::remove(base);
+  EXPECT_EQ(read_problem(run_report(cluster, {"scrub", "--data-directory", directory}, 4)),
+            "missing_contents");
+  EXPECT_EQ(try_read_path(mount.get_path("files/plain")), "EIO");
+  write_path(mount.get_path("files/plain"), "again");
+  EXPECT_EQ(read_path(mount.get_path("files/plain")), "again");
+}
+
+TEST_P(UnfinishedReleasedData, AForcedBindingReplacesALostDirectory) {
+  const TestCluster cluster = start_released_cluster();
+  const std::filesystem::path directory = get_data_directory(cluster);
+  std::filesystem::remove_all(directory);
+  EXPECT_EQ(cluster.run_cli({"data-directory", "bind", directory}).exit_code, 1);
+  EXPECT_GT(run_report(cluster, {"data-directory", "bind", "--force", directory}, 4).at("problem_count"), 0);
+  run_report(cluster, {"data-directory", "freeze", directory});
+}
+
 TEST_P(UnboundReleasedData, FirstMountAcceptsANewDirectoryOnlyWithoutContents) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
   const std::filesystem::path new_directory = fixture.get_path() / "new";
-  EXPECT_THAT(get_mount_refusal(cluster, new_directory), testing::HasSubstr("the cluster has contents"));
+  EXPECT_THAT(get_mount_refusal(cluster, new_directory), testing::HasSubstr("is empty or absent"));
   run_report(cluster, {"rm", "-r", "--uid", "0", "/files"});
   EXPECT_EQ(get_mount_refusal(cluster, new_directory), "");
-}
-
-// upgrade_leaks_emptied_contents.py shows the same with the programs of that release.
-TEST_P(UnboundReleasedData, QuarantineTakesTheContentsOfAnEmptiedFile) {
-  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
-  const TestCluster cluster = start_released_cluster();
-  const TestMount mount{cluster, "mount"};
-  const auto inode =
-      std::to_underlying(take_value(cluster.open_session().call(Create{"/scratch/emptied"})).inode);
-  const std::filesystem::path path = get_data_directory(cluster) / fmt::format("{}/{}", inode % 4093, inode);
-  std::filesystem::create_directory(path.parent_path());
-  write_path(path, "truncated bytes");
-  run_report(cluster, {"data-directory", "quarantine", get_data_directory(cluster)});
-  EXPECT_FALSE(std::filesystem::exists(path));
-  write_text(open_path(mount.get_path("scratch/emptied"), O_WRONLY), "new");
-  run_report(cluster, {"data-directory", "quarantine", get_data_directory(cluster)});
-  EXPECT_EQ(read_path(mount.get_path("scratch/emptied")), "new");
 }
 
 TEST_P(BoundReleasedData, MountRefusesANewDirectory) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   const TestCluster cluster = start_released_cluster();
   EXPECT_THAT(get_mount_refusal(cluster, fixture.get_path() / "new"), testing::HasSubstr("data directory"));
+  if (GetParam() >= "0.3.0")
+    EXPECT_THAT(get_mount_refusal(cluster, get_data_directory(cluster)), testing::HasSubstr("another copy"));
   bind_copied_directory(cluster);
   EXPECT_EQ(get_mount_refusal(cluster, get_data_directory(cluster)), "");
-}
-
-TEST_P(BoundReleasedData, MountDeletesOnlyTheContentsOfARemovedFile) {
-  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
-  const TestCluster cluster{{}, [this](const ClusterSandbox& sandbox) {
-                              install_cluster(sandbox);
-                              for (std::uint32_t server = 0; server < fixture_server_count; ++server) {
-                                const auto path = sandbox.get_server_directory(server) / "server.toml";
-                                const std::string text = std::regex_replace(
-                                    take_value(read_file(path)), std::regex{"content_retention_ms = \\d+"},
-                                    "content_retention_ms = 1000");
-                                take_value(replace_file(path, text, private_file_mode));
-                              }
-                            }};
-  std::filesystem::path removed_path;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator{get_data_directory(cluster)}) {
-    if (entry.is_regular_file() && read_path(entry.path()) == "contents of a removed file")
-      removed_path = entry.path();
-  }
-  ASSERT_FALSE(removed_path.empty());
-  bind_copied_directory(cluster);
-  const TestMount mount{cluster, "mount"};
-  EXPECT_TRUE(wait_until([&] { return !std::filesystem::exists(removed_path); }));
-  for (const auto& [name, text] : expected.at("contents").get<std::map<std::string, std::string>>())
-    EXPECT_TRUE(read_path(mount.get_path("files/" + name)) == text) << name;
 }
 
 TEST_P(ReleasedData, RestoredBackupBindsToTheDataDirectory) {

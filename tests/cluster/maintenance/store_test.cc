@@ -54,7 +54,7 @@ class StoreMaintenance : public testing::TestWithParam<TestStore> {
     Client client = cluster.open_session();
     const std::unique_ptr<ContentCalls> calls = make_content_calls(client);
     require_condition(fmt::format("the store has {} objects", object_count), [&] {
-      calls->call_async(RetentionReport{}, {}, [](const Result<std::monostate>& /*result*/) {});
+      calls->call_async(RetentionReport{}, {}, [](const Result<RetentionReport::Reply>& /*result*/) {});
       run_report(cluster, {"store", "sweep"});
       return store->list_store_objects().size() == object_count;
     });

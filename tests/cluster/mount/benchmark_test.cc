@@ -22,6 +22,19 @@ class MountBenchmark : public Mount {
                                  std::filesystem::perm_options::add);
   }
 
+  /// Returns the files whose contents are not only a hole.
+  [[nodiscard]] std::vector<std::filesystem::path> list_written_files() const {
+    std::vector<std::filesystem::path> paths;
+    std::error_code error;
+    for (std::filesystem::recursive_directory_iterator entry{first_->get_root(), error};
+         !error && entry != end(entry); entry.increment(error)) {
+      struct stat status{};
+      if (::lstat(entry->path().c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_blocks != 0)
+        paths.push_back(entry->path());
+    }
+    return paths;
+  }
+
   /// Returns the command of one process with `mount_points`.
   [[nodiscard]] std::vector<std::string> make_command(const std::vector<std::string>& mount_points,
                                                       const std::vector<std::string>& flags = {}) const {
@@ -58,17 +71,16 @@ TEST_F(MountBenchmark, TwoGeneratorsPublishAndCompareFilesWhileAServerCrashes) {
   EXPECT_EQ(report["verification"]["violation_count"], 0);
   EXPECT_EQ(writers["jobs"]["failed_count"], 0);
   EXPECT_GT(writers["operations"]["rename"]["count"], 0);
-  EXPECT_EQ(report["verification"]["compared_file_count"], count_content_files());
+  EXPECT_EQ(report["verification"]["compared_file_count"], list_written_files().size());
   EXPECT_GE(report["verification"]["compared_file_count"], writers["jobs"]["count"]);
 }
 
 TEST_F(MountBenchmark, DamagedContentsAreAViolation) {
   ChildProcess generator{make_command({first_->get_root(), second_->get_root()})};
   ASSERT_TRUE(wait_until([&] {
-    for (const std::filesystem::path& path : list_content_files()) {
-      if (std::filesystem::file_size(path) == 0) continue;
-      write_text(open_path(path, O_WRONLY), "damage");
-      return true;
+    for (const std::filesystem::path& path : list_written_files()) {
+      const Descriptor file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
+      if (::write(file.get(), "damage", 6) == 6 && ::fsync(file.get()) == 0) return true;
     }
     return false;
   }));

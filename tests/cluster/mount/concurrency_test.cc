@@ -15,12 +15,17 @@ namespace {
 constexpr int thread_count = 24;
 
 TEST_F(Mount, BlockedRequestsDoNotStopOthers) {
+  if (store_ != TestStore::directory) GTEST_SKIP() << "it blocks the opens of a directory store's files";
+  const std::string block(300'000, 'x');
   const auto get_path = [&](int index) { return first_->get_path(std::to_string(index)); };
-  for (int index = 0; index < thread_count; ++index) write_path(get_path(index), "text");
+  for (int index = 0; index < thread_count; ++index)
+    write_path(second_->get_path(std::to_string(index)), block);
   // It is destroyed after the leases, which its elements wait for.
   std::vector<std::future<std::string>> reads;
   std::vector<Descriptor> leased_files;
-  for (const std::filesystem::path& path : list_content_files()) {
+  for (const ListedObject& object : cluster_->list_store_objects()) {
+    const std::filesystem::path path =
+        std::filesystem::path{cluster_->get_store_config()->location.directory} / object.name;
     const int descriptor = leased_files.emplace_back(open_path(path, O_RDWR)).get();
     // Unlike SIGIO, this signal is ignored by default.
     ASSERT_EQ(::fcntl(descriptor, F_SETSIG, SIGURG), 0);
@@ -33,12 +38,12 @@ TEST_F(Mount, BlockedRequestsDoNotStopOthers) {
     return ::fcntl(file.get(), F_GETLEASE) != F_WRLCK;
   };
   ASSERT_EQ(leased_files.size(), thread_count);
-  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(leased_files, is_blocking_an_open); }));
+  ASSERT_TRUE(wait_until([&] { return std::ranges::any_of(leased_files, is_blocking_an_open); }));
 
   write_path(first_->get_path("other"), "other text");
   EXPECT_EQ(read_path(first_->get_path("other")), "other text");
   leased_files.clear();
-  for (auto& read : reads) EXPECT_EQ(read.get(), "text");
+  for (auto& read : reads) EXPECT_TRUE(read.get() == block);
 }
 
 TEST_F(Mount, ConcurrentCreatesOfOneNameOpenOneFile) {

@@ -140,15 +140,15 @@ TEST_F(Mount, FsyncPublishesTheSize) {
 }
 
 // As tests/reproductions/short_timeout_never_recovers_writer.py.
-TEST_F(Mount, AMountWithATimeoutBelowTheLeaseRecoversADeadWritersBytes) {
+TEST_F(Mount, AMountWithATimeoutBelowTheLeaseTakesOverADeadWritersFile) {
   const TestMount mount{*cluster_, "short", get_data_directory(*cluster_), /*timeout_ms=*/1400};
   const Descriptor file = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
   write_text(file, "text");
+  ASSERT_EQ(::fsync(file.get()), 0);
   first_->stop_process(SIGKILL);
-  EXPECT_TRUE(wait_until([&] {
-    struct stat status{};
-    return ::stat(mount.get_path("file").c_str(), &status) == 0 && status.st_size == 4;
-  }));
+  EXPECT_TRUE(wait_until([&] { return try_read_path(mount.get_path("file")) == "text"; }));
+  EXPECT_TRUE(wait_until([&] { return ::truncate(mount.get_path("file").c_str(), 2) == 0; }));
+  EXPECT_EQ(read_path(second_->get_path("file")), "te");
 }
 
 TEST_F(Mount, WritesThroughAMappingArrive) {
@@ -205,25 +205,6 @@ TEST_F(Mount, ATruncationDiscardsTheUnpublishedBytesOfAnotherMount) {
   EXPECT_EQ(read_path(second_->get_path("log")), "new");
 }
 
-TEST_F(Mount, AnUnlinkedFileStaysUsableUntilItsLastClose) {
-  {
-    const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
-    write_text(file, "before");
-    ASSERT_EQ(::unlink(first_->get_path("file").c_str()), 0);
-    write_text(file, " after");
-    ASSERT_EQ(::ftruncate(file.get(), 10), 0);
-    ASSERT_EQ(::fchmod(file.get(), 0400), 0);
-    ASSERT_EQ(::fsync(file.get()), 0);
-    struct stat status{};
-    ASSERT_EQ(::fstat(file.get(), &status), 0);
-    EXPECT_EQ(status.st_nlink, 0);
-    EXPECT_EQ(status.st_mode, S_IFREG | 0400);
-    EXPECT_EQ(read_text(file), "before aft");
-    EXPECT_EQ(count_content_files(), 1);
-  }
-  EXPECT_TRUE(wait_until([&] { return count_content_files() == 0; }));
-}
-
 TEST_F(Mount, ReclaimedContentsNeverReadAsZeros) {
   const Descriptor reader = open_path(second_->get_path("file"), O_RDONLY | O_CREAT);
   write_path(first_->get_path("file"), "text");
@@ -232,31 +213,52 @@ TEST_F(Mount, ReclaimedContentsNeverReadAsZeros) {
   EXPECT_EQ(read_text(reader), "text");
 }
 
-TEST_F(Mount, ContentsGoWithTheLastName) {
+TEST_F(MountWithShortRetention, AnUnlinkedFileStaysUsableUntilItsLastClose) {
+  Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
+  const InodeId inode = read_inode(first_->get_path("file"));
+  write_text(file, "before");
+  ASSERT_EQ(::unlink(first_->get_path("file").c_str()), 0);
+  write_text(file, " after");
+  ASSERT_EQ(::ftruncate(file.get(), 10), 0);
+  ASSERT_EQ(::fchmod(file.get(), 0400), 0);
+  ASSERT_EQ(::fsync(file.get()), 0);
+  struct stat status{};
+  ASSERT_EQ(::fstat(file.get(), &status), 0);
+  EXPECT_EQ(status.st_nlink, 0);
+  EXPECT_EQ(status.st_mode, S_IFREG | 0400);
+  EXPECT_EQ(read_text(file), "before aft");
+  EXPECT_FALSE(is_erased(inode));
+  file = {};
+  EXPECT_TRUE(wait_until([&] { return is_erased(inode); }));
+}
+
+TEST_F(MountWithShortRetention, ContentsGoWithTheLastName) {
   write_path(first_->get_path("file"), "text");
+  const InodeId inode = read_inode(first_->get_path("file"));
   write_path(first_->get_path("replacement"), "new");
   ASSERT_EQ(::link(first_->get_path("file").c_str(), first_->get_path("link").c_str()), 0);
   ASSERT_EQ(::unlink(second_->get_path("file").c_str()), 0);
   EXPECT_EQ(read_path(first_->get_path("link")), "text");
   ASSERT_EQ(::rename(second_->get_path("replacement").c_str(), second_->get_path("link").c_str()), 0);
-  EXPECT_TRUE(wait_until([&] { return count_content_files() == 1; }));
+  EXPECT_TRUE(wait_until([&] { return is_erased(inode); }));
   EXPECT_EQ(read_path(first_->get_path("link")), "new");
 }
 
-TEST_F(Mount, ASweepReclaimsWhatACrashAndOtherClientsLeft) {
+TEST_F(MountWithShortRetention, TheStoreLosesWhatACrashAndOtherClientsLeft) {
+  const std::string block(300'000, 'x');
   write_path(first_->get_path("kept"), "text");
-  write_path(first_->get_path("removed"), "text");
+  write_path(first_->get_path("removed"), block);
   {
     const Descriptor file = open_path(first_->get_path("orphan"), O_RDWR | O_CREAT);
-    write_text(file, "text");
+    write_text(file, block);
+    ASSERT_EQ(::fsync(file.get()), 0);
     ASSERT_EQ(::unlink(first_->get_path("orphan").c_str()), 0);
-    ASSERT_EQ(count_content_files(), 3);
+    ASSERT_GE(cluster_->list_store_objects().size(), 2);
     first_->stop_process(SIGKILL);
   }
   ASSERT_TRUE(cluster_->open_session().call(Unlink{"/removed"}));
-  const TestMount third{*cluster_, "third"};
-  EXPECT_TRUE(wait_until([&] { return count_content_files() == 1; }));
-  EXPECT_EQ(read_path(third.get_path("kept")), "text");
+  EXPECT_TRUE(wait_until([&] { return cluster_->list_store_objects().empty(); }));
+  EXPECT_EQ(read_path(second_->get_path("kept")), "text");
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ bool is_listed(const std::string& directory, const std::string& name) {
 class MountCreate : public Mount {
  protected:
   void SetUp() override {
-    // The periodic calls that delete contents would be among the counted ones.
+    // The periodic reports of files would be among the counted ones.
     content_retention_ = 1h;
     Mount::SetUp();
     if (!IsSkipped()) prepare_directory();
@@ -154,7 +154,7 @@ TEST_F(MountCreate, AFileTakesTwoCommitsAndTwoReadsAndItsRenameOneAndTwoMore) {
   first_.reset();
   second_.reset();
   const TestClusterOptions options{.server_count = 1, .lease_ms = max_lease_ms};
-  start_cluster(options, content_retention_);
+  start_cluster(options);
   first_.emplace(*cluster_, "first");
   prepare_directory();
   // The mount gets the grants of the path.

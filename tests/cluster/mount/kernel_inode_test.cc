@@ -58,8 +58,6 @@ class MountInode : public Mount {
     first_.emplace(*cluster_, "first");
     second_.emplace(*cluster_, "second");
   }
-
-  [[nodiscard]] std::filesystem::path find_content_file() const { return list_content_files().at(0); }
 };
 
 TEST_F(MountInode, ALockSetsTheKernelsSize) {
@@ -71,22 +69,6 @@ TEST_F(MountInode, ALockSetsTheKernelsSize) {
     EXPECT_EQ(get_kernel_size(file), size);
     ASSERT_EQ(::flock(file.get(), LOCK_UN), 0);
   }
-}
-
-TEST_F(MountInode, ALockWhoseFileCannotBeRefreshedFailsAndIsReleased) {
-  const Descriptor file = open_path(first_->get_path("file"), O_RDWR | O_CREAT);
-  ASSERT_EQ(set_range_lock(file, F_OFD_SETLK, F_WRLCK, 0), 0);
-  write_text(open_path(second_->get_path("file"), O_WRONLY), "abc");
-  // The mount follows no symlink in the data directory.
-  const std::filesystem::path content_path = find_content_file();
-  const std::filesystem::path saved_path = cluster_->get_temporary_directory() / "saved";
-  std::filesystem::rename(content_path, saved_path);
-  std::filesystem::create_symlink(saved_path, content_path);
-  EXPECT_EQ(set_range_lock(file, F_OFD_SETLK, F_WRLCK, 1), ENOLCK);
-  std::filesystem::rename(saved_path, content_path);
-  const Descriptor other = open_path(second_->get_path("file"), O_RDWR);
-  for (const off_t start : {0, 1}) EXPECT_EQ(set_range_lock(other, F_OFD_SETLKW, F_WRLCK, start), 0);
-  EXPECT_EQ(get_error_number(::pwrite(file.get(), "x", 1, 0)), EIO);
 }
 
 // The mount relies on an undocumented order: a store notification raises the size before it copies any byte.
@@ -140,7 +122,7 @@ TEST_F(MountInode, AReadWaitsForNoCloseOfAnotherFile) {
   const Descriptor holder = open_path(second_->get_path("contended"), O_WRONLY);
   write_text(holder, "a");
   second_->send_signal(SIGSTOP);
-  const auto count_recalls = [&] { return sum_counters(*cluster_, "recall.writer_awaited"); };
+  const auto count_recalls = [&] { return sum_counters(*cluster_, "contents.lease_awaited"); };
   const std::uint64_t recall_count = count_recalls();
   auto write = std::async(std::launch::async, [&] { write_text(writer, "b"); });
   EXPECT_TRUE(wait_until([&] { return count_recalls() > recall_count; }));
@@ -164,24 +146,6 @@ TEST_F(MountInode, AReadWaitsForNoCloseOfAnotherFile) {
   second_->send_signal(SIGCONT);
 }
 
-TEST_F(MountInode, AFailedWritebackFailsEveryWriterAndItsCloseStillUnlocks) {
-  write_path(first_->get_path("file"), "abc");
-  first_->allow_diagnostics("fieldlock: unpublished writes");
-  Descriptor locker = open_path(first_->get_path("file"), O_RDWR);
-  const Descriptor writer = open_path(first_->get_path("file"), O_RDWR);
-  Descriptor reader = open_path(first_->get_path("file"), O_RDONLY);
-  ASSERT_EQ(set_range_lock(locker, F_SETLK, F_WRLCK, 0), 0);
-  // The mapping keeps the kernel from releasing the handle of `locker`.
-  const SharedMapping mapping{locker, 3};
-  mapping.store_text(0, "A");
-  std::filesystem::resize_file(find_content_file(), 0);
-  EXPECT_EQ(get_error_number(::close(::fcntl(reader.get(), F_DUPFD_CLOEXEC, 0))), 0);
-  EXPECT_EQ(set_range_lock(open_path(second_->get_path("file"), O_RDWR), F_SETLK, F_WRLCK, 0), 0);
-  for (const int descriptor : {locker.get(), writer.get()})
-    EXPECT_EQ(get_error_number(::close(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0))), EIO);
-  EXPECT_EQ(mapping.sync_pages(), EIO);
-}
-
 // As tests/reproductions/stopped_mount_hangs_in_invalidation.py.
 TEST_F(MountInode, AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteback) {
   const std::size_t page_bytes = ::getpagesize();
@@ -192,7 +156,7 @@ TEST_F(MountInode, AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteb
     const Descriptor file = open_path(mount.get_path(name), O_RDWR);
     const SharedMapping mapping{file, 3 * page_bytes};
     for (const std::size_t page_index : {0, 2}) mapping.store_text(page_index * page_bytes, "x");
-    // The first writeback waits for the write lock of the paused mount. The second follows the signal.
+    // The first writeback waits for the write lease of the paused mount. The second follows the signal.
     const Descriptor holder = open_path(second_->get_path(name), O_WRONLY);
     write_text(holder, "y");
     second_->send_signal(SIGSTOP);

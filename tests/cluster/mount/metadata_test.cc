@@ -169,10 +169,11 @@ TEST_F(Mount, TheKernelDecidesDirectoryLocksWithoutTheMount) {
   EXPECT_EQ(get_error_number(::open(first_->get_root().c_str(), O_RDWR)), EISDIR);
 }
 
-TEST_F(Mount, ReportsTheDataDirectorysCapacity) {
+TEST_F(Mount, ReportsTheCapacityOfADirectoryStore) {
+  if (store_ != TestStore::directory) GTEST_SKIP() << "a bucket has no capacity";
   struct statvfs expected{};
   struct statvfs actual{};
-  ASSERT_EQ(::statvfs(get_data_directory(*cluster_).c_str(), &expected), 0);
+  ASSERT_EQ(::statvfs(cluster_->get_store_config()->location.directory.c_str(), &expected), 0);
   ASSERT_EQ(::statvfs(first_->get_root().c_str(), &actual), 0);
   EXPECT_EQ(actual.f_blocks, expected.f_blocks);
   EXPECT_EQ(actual.f_namemax, max_name_bytes);
@@ -183,18 +184,6 @@ TEST_F(Mount, ASignalUnmountsAndPublishesOpenFiles) {
   write_text(file, "text");
   EXPECT_EQ(first_->stop_process(SIGINT).exit_code, 0);
   EXPECT_FALSE(first_->is_mounted());
-  EXPECT_EQ(read_path(second_->get_path("file")), "text");
-}
-
-TEST_F(Mount, RefusesTheDataDirectoryOfAnotherCluster) {
-  write_path(first_->get_path("file"), "text");
-  const TestCluster other{{.server_count = 1}};
-  const std::filesystem::path mount_point = other.get_temporary_directory() / "mount";
-  std::filesystem::create_directory(mount_point);
-  const CommandResult result =
-      other.run_cli({"mount", "--data-directory", get_data_directory(*cluster_), mount_point});
-  EXPECT_EQ(result.exit_code, 1);
-  EXPECT_TRUE(result.standard_error.contains("belongs to another cluster")) << result.standard_error;
   EXPECT_EQ(read_path(second_->get_path("file")), "text");
 }
 

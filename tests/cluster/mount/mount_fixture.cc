@@ -7,12 +7,12 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <sstream>
 #include <system_error>
 
-#include "cli/cluster/cluster_files.h"
-#include "cluster/support/take_value.h"
+#include "common/base/stat_numbers.h"
 #include "common/net/or_error.h"
 #include "common/net/random_seed.h"
 
@@ -64,8 +64,7 @@ TestMount::TestMount(const TestCluster& cluster, const std::string& name,
                                      root_};
   arguments.insert(arguments.end(), options.begin(), options.end());
   process_ = std::make_unique<ChildProcess>(arguments, environment);
-  if (!wait_until([&] { return is_mounted() || process_->wait_for_error_output("\n", 5ms); }) ||
-      !is_mounted())
+  if (!wait_until([&] { return is_mounted() || has_exited(*process_); }) || !is_mounted())
     throw std::runtime_error{"the mount did not start: " + stop_process(SIGKILL).standard_error};
 }
 
@@ -125,28 +124,21 @@ void Mount::SetUp() {
   if (store_ == TestStore::s3) {
     SKIP_WITHOUT_S3_SERVER();
   }
-  start_cluster({}, content_retention_);
+  start_cluster({});
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
 }
 
-void Mount::start_cluster(TestClusterOptions options, std::optional<Duration> retention) {
+void Mount::start_cluster(TestClusterOptions options) {
   options.store = store_;
-  cluster_.emplace(options, [&](const ClusterSandbox& sandbox) {
-    if (retention && store_ == TestStore::none) configure_retention(sandbox, *retention, options);
-  });
+  options.content_retention = content_retention_;
+  cluster_.emplace(options);
 }
 
-std::vector<std::filesystem::path> Mount::list_content_files() const {
-  std::vector<std::filesystem::path> paths;
-  for (const auto& bucket : std::filesystem::directory_iterator{get_data_directory(*cluster_)}) {
-    if (!bucket.is_directory() || bucket.path().filename() == "tokens") continue;
-    for (const auto& entry : std::filesystem::directory_iterator{bucket}) paths.push_back(entry.path());
-  }
-  return paths;
+bool Mount::is_erased(InodeId inode) const {
+  const Result<StatReply> reply = cluster_->open_session().stat(inode);
+  return !reply && reply.error().status == Status::stale;
 }
-
-int Mount::count_content_files() const { return static_cast<int>(list_content_files().size()); }
 
 std::uint64_t sum_counters(const TestCluster& cluster, std::string_view name) {
   std::uint64_t sum = 0;
@@ -169,22 +161,6 @@ std::string get_mount_refusal(const TestCluster& cluster, const std::filesystem:
   } catch (const std::runtime_error& error) {
     return error.what();
   }
-}
-
-void configure_short_retention(const ClusterSandbox& sandbox) {
-  configure_retention(sandbox, short_retention);
-}
-
-void configure_retention(const ClusterSandbox& sandbox, Duration retention,
-                         const TestClusterOptions& options) {
-  ClusterConfigs configs = take_value(
-      create_cluster_configs(std::vector<std::string>(options.server_count, "127.0.0.1"),
-                             {.base_port = sandbox.get_base_port(), .lease_ms = options.lease_ms}));
-  for (ServerConfig& server : configs.servers) {
-    server.content_retention_ms = retention / 1ms;
-    server.uses_realtime_threads = false;  // As in ControlledCluster.
-  }
-  take_value(write_cluster_configs(sandbox.get_cluster_directory(), configs));
 }
 
 Descriptor open_path(const std::string& path, int flags, mode_t mode) {
@@ -216,6 +192,16 @@ struct stat stat_path(const std::string& path) {
   struct stat status{};
   require_success(::lstat(path.c_str(), &status), path);
   return status;
+}
+
+InodeId read_inode(const std::string& path) { return to_inode_id(stat_path(path).st_ino); }
+
+std::string try_read_path(const std::string& path) {
+  try {
+    return read_path(path);
+  } catch (const std::system_error& error) {
+    return strerrorname_np(error.code().value());
+  }
 }
 
 int get_error_number(long return_value) { return return_value < 0 ? errno : 0; }

@@ -55,18 +55,22 @@ inline constexpr Duration short_retention = 2s;
 class Mount : public testing::Test {
  protected:
   void SetUp() override;
-  /// Replaces the cluster. `retention` applies to a data directory only.
-  void start_cluster(TestClusterOptions options, std::optional<Duration> retention = std::nullopt);
+  /// Replaces the cluster.
+  void start_cluster(TestClusterOptions options);
 
-  /// Returns the count of content files in the data directory.
-  [[nodiscard]] int count_content_files() const;
-  [[nodiscard]] std::vector<std::filesystem::path> list_content_files() const;
+  /// Returns whether the servers have erased `inode`, which follows the retention of a removed file.
+  [[nodiscard]] bool is_erased(InodeId inode) const;
 
   TestStore store_ = read_test_store_variable();
-  Duration content_retention_ = short_retention;
+  std::optional<Duration> content_retention_;
   std::optional<TestCluster> cluster_;
   std::optional<TestMount> first_;
   std::optional<TestMount> second_;
+};
+
+class MountWithShortRetention : public Mount {
+ protected:
+  MountWithShortRetention() { content_retention_ = short_retention; }
 };
 
 /// Mounts without the product, so that a defect in it cannot skip its tests.
@@ -75,15 +79,11 @@ class Mount : public testing::Test {
 /// Returns the sum of the counter `name` over the running servers.
 [[nodiscard]] std::uint64_t sum_counters(const TestCluster& cluster, std::string_view name);
 
+/// A mount gets it as --data-directory if its cluster has no content store.
 [[nodiscard]] std::filesystem::path get_data_directory(const ClusterSandbox& cluster);
 /// Returns the error of a mount of `data_directory`, or "" if it starts.
 [[nodiscard]] std::string get_mount_refusal(const TestCluster& cluster,
                                             const std::filesystem::path& data_directory);
-
-/// Writes the files of a cluster with the server count and lease of `options`, and the content `retention`.
-void configure_retention(const ClusterSandbox& sandbox, Duration retention,
-                         const TestClusterOptions& options = {});
-void configure_short_retention(const ClusterSandbox& sandbox);
 
 // These throw std::system_error on a failure.
 [[nodiscard]] Descriptor open_path(const std::string& path, int flags, mode_t mode = 0644);
@@ -92,6 +92,9 @@ void write_path(const std::string& path, std::string_view text);
 [[nodiscard]] std::string read_text(const Descriptor& file);
 [[nodiscard]] std::string read_path(const std::string& path);
 [[nodiscard]] struct stat stat_path(const std::string& path);
+[[nodiscard]] InodeId read_inode(const std::string& path);
+/// Returns the contents of `path`, or the name of the errno.
+[[nodiscard]] std::string try_read_path(const std::string& path);
 
 /// Returns 0, or the errno of a failed system call.
 [[nodiscard]] int get_error_number(long return_value);

@@ -35,12 +35,15 @@ bool wait_until(const std::function<bool()>& condition, Duration timeout) {
   return true;
 }
 
-ControlledCluster::ControlledCluster(StartOptions options, bool is_relayed) : options_(std::move(options)) {
-  if (!std::filesystem::exists(get_client_config_path(options_.directory))) write_configs(is_relayed);
+ControlledCluster::ControlledCluster(StartOptions options, bool is_relayed,
+                                     std::optional<Duration> content_retention)
+    : options_(std::move(options)) {
+  if (!std::filesystem::exists(get_client_config_path(options_.directory)))
+    write_configs(is_relayed, content_retention);
   start_all_servers();
 }
 
-void ControlledCluster::write_configs(bool is_relayed) {
+void ControlledCluster::write_configs(bool is_relayed, std::optional<Duration> content_retention) {
   ClusterConfigs configs = take_value(
       create_cluster_configs(std::vector<std::string>(get_server_count(), "127.0.0.1"), options_.settings));
   for (std::uint32_t server = 0; server < get_server_count(); ++server) {
@@ -50,6 +53,7 @@ void ControlledCluster::write_configs(bool is_relayed) {
     // All concurrent clusters would confine their loops to the same half of the cores, where a woken loop
     // cannot preempt a busy one.
     configs.servers[server].uses_realtime_threads = false;
+    if (content_retention) configs.servers[server].content_retention_ms = *content_retention / 1ms;
     std::vector<Address>& addresses = configs.servers[server].peer_addresses;
     for (std::uint32_t peer = 0; peer < get_server_count(); ++peer) {
       if (is_relayed && peer != server) addresses[peer] = relay_.add_route({server, peer}, addresses[peer]);

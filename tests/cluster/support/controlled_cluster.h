@@ -24,7 +24,7 @@ namespace fieldlock {
 class ControlledCluster {
  public:
   /// If `is_relayed`, the servers connect to each other through get_relay(), with their ids as host numbers.
-  ControlledCluster(StartOptions options, bool is_relayed);
+  ControlledCluster(StartOptions options, bool is_relayed, std::optional<Duration> content_retention = {});
 
   /// Sends SIGKILL and waits for the exit.
   void kill_server(std::uint32_t server) const;
@@ -65,7 +65,7 @@ class ControlledCluster {
   [[nodiscard]] Client open_session(std::optional<std::uint32_t> session_server = std::nullopt) const;
 
  private:
-  void write_configs(bool is_relayed);
+  void write_configs(bool is_relayed, std::optional<Duration> content_retention);
   [[nodiscard]] std::filesystem::path get_directory(std::uint32_t server) const;
   [[nodiscard]] std::filesystem::path get_stopped_directory(std::uint32_t server) const;
 

@@ -116,7 +116,7 @@ TestCluster::TestCluster(const TestClusterOptions& options, const Initializer& i
                                       .store = get_store_config()},
                          .server_executable = get_executable_path("fieldlockd"),
                          .timeout = 120s},
-                        options.is_relayed) {}
+                        options.is_relayed, options.content_retention) {}
 
 void TestCluster::replace_client_certificate(const Principal& principal) const {
   const std::filesystem::path path = get_temporary_directory() / "issued.toml";

@@ -79,6 +79,7 @@ struct TestClusterOptions {
   std::optional<std::uint32_t> shard_count;
   bool is_relayed = false;  ///< See ControlledCluster.
   TestStore store = TestStore::none;
+  std::optional<Duration> content_retention;
 };
 
 /// A ControlledCluster in a sandbox.

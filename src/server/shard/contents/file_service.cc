@@ -90,8 +90,7 @@ Task<FileResult> FileService::handle_request(const FileCall& call, const RecallA
 }
 
 Task<FileResult> FileService::handle_request(const FileCall& /*call*/, const RetentionReport& report) {
-  nameless_files_.handle_report(report);
-  co_return FileResult{};
+  co_return FileResult{.reply = nameless_files_.handle_report(report)};
 }
 
 }  // namespace fieldlock

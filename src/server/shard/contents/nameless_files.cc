@@ -60,7 +60,8 @@ void NamelessFiles::record_presence(Retention& retention) const {
   retention.presence_report_pass = report_pass_count_;
 }
 
-void NamelessFiles::handle_report(const RetentionReport& report) {
+std::vector<InodeId> NamelessFiles::handle_report(const RetentionReport& report) {
+  std::vector<InodeId> nameless_files;
   has_report_ = true;
   // The retention of any other file starts later.
   for (const InodeId inode : report.inodes) {
@@ -69,7 +70,9 @@ void NamelessFiles::handle_report(const RetentionReport& report) {
     position->second.report_pass = pass_count_;
     position->second.was_reported = true;
     record_presence(position->second);
+    nameless_files.push_back(inode);
   }
+  return nameless_files;
 }
 
 void NamelessFiles::handle_presence(InodeId inode, ClientId client) {

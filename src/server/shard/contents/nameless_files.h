@@ -17,7 +17,8 @@ class NamelessFiles {
                 const ContentOptions& options);
 
   void start() { tasks_.spawn(run_passes()); }
-  void handle_report(const RetentionReport& report);
+  /// Returns the files whose retention it has restarted.
+  std::vector<InodeId> handle_report(const RetentionReport& report);
   /// `client`, which may hold the lease of `inode`, has not closed its connection.
   void handle_presence(InodeId inode, ClientId client);
 

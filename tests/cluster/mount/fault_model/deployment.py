@@ -1,6 +1,6 @@
 """Three servers and three mounts, and the faults that are injected into them.
 
-FIELDLOCK_TEST_STORE_LOCATION, if it is set, is the cluster's --store. The mounts then have no data directory.
+FIELDLOCK_TEST_STORE_LOCATION, if it is set, is the cluster's --store. The default is a directory.
 """
 import contextlib
 import ctypes
@@ -26,11 +26,11 @@ def pause_process(process_id):
 
 
 class Deployment:
-    def __init__(self, executable, directory, data_directories):
+    def __init__(self, executable, directory, mount_count):
         self.executable = executable
         self.cluster_directory = directory / "cluster"
-        self.data_directories = data_directories
-        self.mount_points = [directory / f"mount-{index}" for index in range(len(data_directories))]
+        self.store_location = STORE_LOCATION or directory / "store"
+        self.mount_points = [directory / f"mount-{index}" for index in range(mount_count)]
         self.mount_processes = {}
         self.lease_s = 0
 
@@ -41,7 +41,7 @@ class Deployment:
     def start(self, base_port, lease_ms):
         self.lease_s = lease_ms / 1000
         self.run_cluster_command("start", "--servers", SERVER_COUNT, "--base-port", base_port, "--lease-ms", lease_ms,
-                                 *(["--store", STORE_LOCATION] if STORE_LOCATION else []))
+                                 "--store", self.store_location)
         for index, path in enumerate(self.mount_points):
             path.mkdir()
             self.start_mount(index)
@@ -53,10 +53,8 @@ class Deployment:
         return exit_codes
 
     def start_mount(self, index):
-        content_options = [] if STORE_LOCATION else ["--data-directory", self.data_directories[index]]
         process = self.mount_processes[index] = subprocess.Popen(
-            [self.executable, "mount", "--config", self.cluster_directory / "client.toml", *content_options,
-             self.mount_points[index]])
+            [self.executable, "mount", "--config", self.cluster_directory / "client.toml", self.mount_points[index]])
         while not os.path.ismount(self.mount_points[index]):
             assert process.poll() is None, f"mount {index} did not start"
             time.sleep(0.02)

@@ -63,7 +63,7 @@ def main():
     executable, directory = sys.argv[1], pathlib.Path(sys.argv[2])
     base_port, duration_s, seed = map(int, sys.argv[3:])
     generator = random.Random(seed)
-    deployment = Deployment(executable, directory, [directory / "contents"] * MOUNT_COUNT)
+    deployment = Deployment(executable, directory, MOUNT_COUNT)
     try:
         deployment.start(base_port, lease_ms=1500)
         deployment.lease_s = FAULT_UNIT_S

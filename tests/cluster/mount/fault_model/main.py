@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from deployment import STORE_LOCATION, Deployment
+from deployment import Deployment
 from model import list_violations
 from takeover import run_takeover
 from workload import NAMES, Worker
@@ -28,12 +28,10 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=1, help="selects the operations and faults, but not their timing")
     parser.add_argument("--duration", type=float, default=60, help="seconds; the first fifth has no fault")
     parser.add_argument("--takeovers", type=int, default=4,
-                        help="write locks that are taken from a paused mount after the random faults")
+                        help="write leases that are taken from a paused mount after the random faults")
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--lease-ms", type=int, default=1500)
     parser.add_argument("--faults", nargs="*", choices=sorted(set(FAULT_KINDS)), default=FAULT_KINDS)
-    parser.add_argument("--data-directories", type=Path, nargs=MOUNT_COUNT,
-                        help="each mount's path of the shared data directory, such as separate NFS mounts")
     return parser.parse_args()
 
 
@@ -62,10 +60,7 @@ def run_workload(deployment, options):
                        if all(len({auditor.read_file(name) for auditor in auditors}) > 1 for _ in range(3))]
     violations = [f"the mounts disagree about {name} at the end" for name in different_names]
     takeovers = [run_takeover(deployment, auditors, index, generator) for index in range(options.takeovers)]
-    # These show that the takeovers have met unpublished writes. A data directory keeps those, and a store cannot.
-    if takeovers and not STORE_LOCATION and not any(is_kept for _, is_kept in takeovers):
-        violations.append("no write of a paused mount survived a takeover")
-    if takeovers and STORE_LOCATION and all(is_kept for _, is_kept in takeovers):
+    if takeovers and all(is_kept for _, is_kept in takeovers):
         violations.append("no takeover met an unpublished write of a paused mount")
     operations += [operation for auditor in auditors for operation in auditor.operations]
     return operations, faults + [fault for fault, _ in takeovers], violations
@@ -74,8 +69,7 @@ def run_workload(deployment, options):
 def main():
     options = parse_options()
     directory = options.directory.resolve()
-    deployment = Deployment(options.executable, directory,
-                            options.data_directories or [directory / "contents"] * MOUNT_COUNT)
+    deployment = Deployment(options.executable, directory, MOUNT_COUNT)
     try:
         deployment.start(options.base_port, options.lease_ms)
         operations, faults, violations = run_workload(deployment, options)

@@ -115,7 +115,7 @@ def check_database(mount_point, commit_counts):
 
 def main():
     executable, directory, base_port = sys.argv[1], pathlib.Path(sys.argv[2]), sys.argv[3]
-    deployment = Deployment(executable, directory, [directory / "contents"] * MOUNT_COUNT)
+    deployment = Deployment(executable, directory, MOUNT_COUNT)
     commit_counts = multiprocessing.Array("i", MOUNT_COUNT)
     try:
         deployment.start(base_port, lease_ms=1500)

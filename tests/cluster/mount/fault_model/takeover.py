@@ -1,4 +1,4 @@
-"""Takes a file's write lock from a paused mount that has unpublished writes.
+"""Takes a file's write lease from a paused mount that has unpublished writes.
 
 Random faults do not reach this: any open of the file publishes those writes first.
 """
@@ -22,7 +22,6 @@ def run_takeover(deployment, workers, index, generator):
     with contextlib.suppress(OSError):
         holder.replace_file(name)
         with RecordedFile(successor, name, flags) as successor_file, RecordedFile(holder, name, flags) as holder_file:
-            # This write extends the file, so only the tail of the content file has it.
             holder_file.write_cells(min_offset=2 * MAX_OFFSET)
             paused_writes = list(holder_file.unsynced_writes)
             with pause_process(deployment.mount_processes[holder.mount].pid):

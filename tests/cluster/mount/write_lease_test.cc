@@ -35,11 +35,6 @@ class MountWrites : public Mount {
     return cluster_->open_session().stat(path).value().attributes.size.value();
   }
 
-  [[nodiscard]] std::filesystem::path find_content_file() const {
-    const auto paths = list_content_files();
-    return paths.empty() ? std::filesystem::path{} : paths.front();
-  }
-
   /// Appends to the empty file /log through the first mount, and returns its size.
   [[nodiscard]] std::uint64_t pause_with_unpublished_byte(const Descriptor& log) const {
     // Repeats if the periodic publication came before the pause.
@@ -64,7 +59,7 @@ class MountWrites : public Mount {
       for (int index = 0; index < file_count; ++index) {
         const std::string name = fmt::format("{}-{}", run_index, index);
         write_file(first_->get_path(name));
-        EXPECT_TRUE(wait_until([&] { return read_size_group('/' + name).content.writer == WriterId{}; }));
+        EXPECT_TRUE(wait_until([&] { return !read_size_group('/' + name).summary.has_writer; }));
       }
       commit_counts.push_back(count_commits() - initial_count);
     }
@@ -121,14 +116,13 @@ TEST_F(MountWrites, AnOpenLogIsVisibleToMountsAtOnceAndToTheLibrarySoon) {
   EXPECT_TRUE(wait_until([&] { return read_size_group("/log").size == 8; }));
 }
 
-TEST_F(MountWrites, UnpublishedWritesSurviveTheirMount) {
+TEST_F(MountWrites, WritesThatAnotherMountHasSeenSurviveTheirMount) {
   const Descriptor log = open_path(first_->get_path("log"), append_flags);
   write_text(log, "one\n");
+  ASSERT_EQ(stat_path(second_->get_path("log")).st_size, 4);
   first_->stop_process(SIGKILL);
-  EXPECT_EQ(stat_path(second_->get_path("log")).st_size, 4);
   write_text(open_path(second_->get_path("log"), append_flags), "two\n");
   EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\n");
-  EXPECT_TRUE(wait_until([&] { return count_content_files() == 1; }));
 }
 
 TEST_F(MountWrites, AfterAnOutageAFailedCloseIsPublishedAndAFailedTruncationIsNot) {
@@ -146,30 +140,25 @@ TEST_F(MountWrites, AfterAnOutageAFailedCloseIsPublishedAndAFailedTruncationIsNo
   EXPECT_EQ(read_path(second_->get_path("file")), "text");
 }
 
-TEST_F(MountWrites, AReaderLeavesAPausedWriterItsLock) {
+TEST_F(MountWrites, AReaderLeavesAPausedWriterItsLease) {
   const Descriptor log = open_path(first_->get_path("log"), append_flags);
-  write_text(log, "one\n");
-  first_->send_signal(SIGSTOP);
-  EXPECT_EQ(read_path(second_->get_path("log")), "one\n");
+  const std::string text(pause_with_unpublished_byte(log), 'x');
+  EXPECT_TRUE(text.starts_with(read_path(second_->get_path("log"))));
   first_->send_signal(SIGCONT);
   write_text(log, "two\n");
   EXPECT_EQ(flush_file(log), 0);
-  EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\n");
-  EXPECT_EQ(read_size_group("/log").content.generation, 0);
+  EXPECT_EQ(read_path(second_->get_path("log")), text + "two\n");
 }
 
 TEST_F(MountWrites, ALateWriteOfAPausedMountReachesNoReader) {
+  first_->allow_diagnostics("fieldlock: ");
   const Descriptor log = open_path(first_->get_path("log"), append_flags);
-  write_text(log, "one\n");
-  const Descriptor old_contents = open_path(find_content_file(), O_WRONLY);
-  first_->send_signal(SIGSTOP);
+  const std::uint64_t size = pause_with_unpublished_byte(log);
   write_text(open_path(second_->get_path("log"), append_flags), "two\n");
   first_->send_signal(SIGCONT);
-  write_text(log, "three\n");
-  EXPECT_EQ(flush_file(log), 0);
-  // A signal cannot stop the mount exactly before its pwrite, so the test makes that call.
-  ASSERT_EQ(::pwrite(old_contents.get(), "late", 4, 4), 4);
-  EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\nthree\n");
+  EXPECT_EQ(flush_file(log), EIO);
+  for (const TestMount* mount : {&*first_, &*second_})
+    EXPECT_EQ(read_path(mount->get_path("log")), std::string(size - 1, 'x') + "two\n");
 }
 
 TEST_F(MountWrites, EveryCloseReportsWritesThatAPausedMountLost) {
@@ -188,22 +177,6 @@ TEST_F(MountWrites, EveryCloseReportsWritesThatAPausedMountLost) {
   EXPECT_TRUE(first_->stop_process(SIGTERM).standard_error.contains("may be lost"));
 }
 
-TEST_F(MountWrites, AnExtensionByTheLibraryKeepsAPausedMountsWrites) {
-  const Descriptor log = open_path(first_->get_path("log"), append_flags);
-  const Descriptor reader = open_path(second_->get_path("log"), O_RDWR | O_APPEND);
-  const std::uint64_t size = pause_with_unpublished_byte(log);
-  ASSERT_TRUE(cluster_->open_session().call(SetSize{"/log", size + 2}));
-  const std::int64_t mtime_ns = read_size_group("/log").mtime_ns;
-  const std::string expected = std::string(size, 'x') + "\0\0"s;
-  std::string text(size + 2, '?');
-  EXPECT_EQ(::pread(reader.get(), text.data(), text.size(), 0), std::ssize(text));
-  EXPECT_EQ(text, expected);
-  first_->send_signal(SIGCONT);
-  EXPECT_EQ(flush_file(log), 0);
-  EXPECT_EQ(read_path(second_->get_path("log")), expected);
-  EXPECT_EQ(read_size_group("/log").mtime_ns, mtime_ns);
-}
-
 TEST_F(MountWrites, TheLibrarysChangesFollowTheWritesOfAnOpenFile) {
   Client client = cluster_->open_session();
   const Descriptor log = open_path(first_->get_path("log"), append_flags);
@@ -218,16 +191,7 @@ TEST_F(MountWrites, TheLibrarysChangesFollowTheWritesOfAnOpenFile) {
   EXPECT_EQ(read_size_group("/log").mtime_ns, 7);
 }
 
-TEST_F(MountWrites, APartialTruncationFreesItsBytes) {
-  write_path(first_->get_path("file"), std::string(100'000, 'x'));
-  ASSERT_TRUE(cluster_->open_session().call(SetSize{"/file", 3}));
-  const std::int64_t ctime_ns = read_size_group("/file").ctime_ns;
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::file_size(find_content_file()) == 3; }));
-  EXPECT_EQ(read_path(second_->get_path("file")), "xxx");
-  EXPECT_EQ(read_size_group("/file").ctime_ns, ctime_ns);
-}
-
-TEST_F(MountWrites, ATruncationNeedsNoSpaceInTheDataDirectory) {
+TEST_F(MountWrites, ATruncationNeedsNoSpaceInTheStore) {
   constexpr off_t size = off_t{1} << 50U;
   write_path(first_->get_path("file"), "text");
   EXPECT_EQ(::truncate(first_->get_path("file").c_str(), size), 0);
@@ -342,16 +306,18 @@ TEST_F(MountWrites, AnOpenFileHasTheBytesThatAnotherMountAppendedBeforeItsRemova
   }
 }
 
-TEST_F(MountWrites, AbsentOrShortContentsGiveEioUntilTheFileIsRewritten) {
+TEST_F(MountWrites, AbsentOrShortObjectsGiveEioUntilTheFileIsRewritten) {
+  if (store_ != TestStore::directory) GTEST_SKIP() << "it damages the files of a directory store";
+  second_->allow_diagnostics("fieldlock: ");
   for (const bool is_absent : {true, false}) {
-    write_path(first_->get_path("file"), "text");
-    ASSERT_TRUE(wait_until([&] { return count_content_files() == 1; }));
-    std::filesystem::resize_file(find_content_file(), 2);
-    if (is_absent) std::filesystem::remove(find_content_file());
-    std::string text(4, '\0');
-    const Descriptor file = open_path(second_->get_path("file"), O_RDWR);
-    EXPECT_EQ(get_error_number(::pread(file.get(), text.data(), 4, 0)), EIO);
-    EXPECT_EQ(get_error_number(::pwrite(file.get(), "x", 1, 4)), EIO);
+    write_path(first_->get_path("file"), std::string(300'000, 'x'));
+    for (const ListedObject& object : cluster_->list_store_objects()) {
+      const std::filesystem::path path =
+          std::filesystem::path{cluster_->get_store_config()->location.directory} / object.name;
+      std::filesystem::resize_file(path, 2);
+      if (is_absent) std::filesystem::remove(path);
+    }
+    EXPECT_EQ(try_read_path(second_->get_path("file")), "EIO");
     write_path(second_->get_path("file"), "new");
     EXPECT_EQ(read_path(first_->get_path("file")), "new");
   }
