@@ -16,7 +16,8 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ DESTINATION include)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads DESTINATION share/fieldlock)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/fieldlock
         PATTERN __pycache__ EXCLUDE)
-install(FILES fieldlockd.service fieldlock-mount@.service DESTINATION lib/systemd/system)
+install(FILES fieldlockd.service fieldlock-mount@.service fieldlock-backup.service fieldlock-backup.timer
+        DESTINATION lib/systemd/system)
 install(PROGRAMS mount.fieldlock DESTINATION sbin)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME fieldlock.conf)
 

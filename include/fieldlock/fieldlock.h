@@ -220,6 +220,9 @@ fieldlock_status fieldlock_stat(fieldlock_client* client, fieldlock_location loc
                                 const fieldlock_options* options);
 fieldlock_status fieldlock_access(fieldlock_client* client, fieldlock_location location, uint32_t mask,
                                   const fieldlock_options* options);
+/* Returns once the path exists, or FIELDLOCK_ENOENT at the timeout. `flags` may have FIELDLOCK_NO_FOLLOW. */
+fieldlock_status fieldlock_wait(fieldlock_client* client, fieldlock_location location, uint32_t flags,
+                                const fieldlock_options* options);
 fieldlock_status fieldlock_readlink(fieldlock_client* client, fieldlock_location location,
                                     fieldlock_buffer* target, const fieldlock_options* options);
 /// Reads all pages. The timeout applies to each.

@@ -137,9 +137,10 @@ void Command::add_groups(Groups& groups, const std::string& description) const {
   });
 }
 
-void Command::add_path(const std::string& name, Location& location, const std::string& description) const {
-  add_parsed(name, "", description,
-             [name, &location](const auto& text) { location.path = parse_path(name, text); });
+CLI::Option* Command::add_path(const std::string& name, Location& location,
+                               const std::string& description) const {
+  return add_parsed(name, "PATH", description,
+                    [name, &location](const auto& text) { location.path = parse_path(name, text); });
 }
 
 void Command::add_paths(std::vector<std::string>& paths) const {
@@ -160,6 +161,13 @@ void Command::add_config_option(Invocation& invocation) const {
 
 void Command::add_json_flag(Invocation& invocation) const {
   add_flag("--json", invocation.is_json, "Print JSON");
+}
+
+CLI::Option* Command::add_max_rate_option(Invocation& invocation, std::string_view unit) const {
+  return add_parsed("--max-rate", "N", fmt::format("{} per second (default: unlimited)", unit),
+                    [&invocation](const std::string& text) {
+                      invocation.max_entries_per_second = parse_integer("--max-rate", text, 1, 100'000'000);
+                    });
 }
 
 void Command::add_call_options(Invocation& invocation) const {

@@ -42,13 +42,21 @@ class Command {
   CLI::Option* add_mode(const std::string& name, std::uint32_t& mode, const std::string& description) const;
   CLI::Option* add_flag(const std::string& name, bool& value, const std::string& description,
                         bool value_if_present = true) const;
+  /// `value` is a std::uint64_t, or an optional one.
+  CLI::Option* add_byte_count(const std::string& name, auto& value, const std::string& description) const {
+    return add_parsed(name, "BYTES", description, [name, &value](const std::string& text) {
+      value = parse_integer(name, text, 0, INT64_MAX);
+    });
+  }
   void add_groups(Groups& groups, const std::string& description) const;
-  void add_path(const std::string& name, Location& location,
-                const std::string& description = "Absolute path") const;
+  CLI::Option* add_path(const std::string& name, Location& location,
+                        const std::string& description = "Absolute path") const;
   void add_paths(std::vector<std::string>& paths) const;
 
   void add_config_option(Invocation& invocation) const;
   void add_json_flag(Invocation& invocation) const;
+  /// `unit` says what the rate counts.
+  CLI::Option* add_max_rate_option(Invocation& invocation, std::string_view unit) const;
   /// Adds --config, --json, the credentials and the timeout.
   void add_call_options(Invocation& invocation) const;
 
@@ -105,6 +113,7 @@ class CommandLine {
 
 void add_operation_commands(CommandLine& command_line);
 void add_tree_commands(CommandLine& command_line);
+void add_scan_commands(CommandLine& command_line);
 void add_content_commands(CommandLine& command_line);
 void add_import_command(CommandLine& command_line);
 void add_cluster_commands(CommandLine& command_line);

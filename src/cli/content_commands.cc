@@ -82,13 +82,6 @@ int run_cat(const CatArguments& arguments, const Invocation& invocation) {
   return exit_code;
 }
 
-void add_byte_count(const Command& command, const std::string& name, std::uint64_t& value,
-                    const std::string& description) {
-  command.add_parsed(name, "BYTES", description, [name, &value](const std::string& text) {
-    value = parse_integer(name, text, 0, std::numeric_limits<std::int64_t>::max());
-  });
-}
-
 }  // namespace
 
 void add_content_commands(CommandLine& command_line) {
@@ -111,8 +104,8 @@ void add_content_commands(CommandLine& command_line) {
        .examples = "cat /out/a.bam"},
       run_cat, [](const Command& command, CatArguments& arguments) {
         command.add_paths(arguments.paths);
-        add_byte_count(command, "--offset", arguments.offset, "Start at this offset of each file");
-        add_byte_count(command, "--length", arguments.length, "Print at most this many bytes of each file");
+        command.add_byte_count("--offset", arguments.offset, "Start at this offset of each file");
+        command.add_byte_count("--length", arguments.length, "Print at most this many bytes of each file");
       });
 }
 

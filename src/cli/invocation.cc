@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "cli/terminal_text.h"
+#include "client/runtime/cluster_runtime.h"
 #include "common/json/call_json.h"
 
 namespace fieldlock::cli {
@@ -39,6 +40,13 @@ Cluster Invocation::open_cluster(const ClusterOptions& options) const {
 }
 
 Client Invocation::open_session() const { return get_value_or_throw(open_cluster().open_session()); }
+
+std::optional<Invocation> Invocation::try_act_as_root() const {
+  if (Cluster::Runtime::get_shared(open_cluster())->get_principal().role != Role::admin) return std::nullopt;
+  Invocation invocation = *this;
+  invocation.uid = invocation.gid = 0;
+  return invocation;
+}
 
 CallOptions Invocation::get_call_options() const {
   CallOptions options{.credentials = {.uid = uid.value_or(::geteuid()), .gid = gid.value_or(::getegid())}};

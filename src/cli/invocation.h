@@ -36,11 +36,13 @@ struct Invocation {
   std::optional<std::uint32_t> gid;
   std::optional<std::vector<std::uint32_t>> supplementary_gids;
   std::optional<std::uint32_t> timeout_ms;
-  std::optional<std::uint32_t> max_entries_per_second;  ///< Of a tree command.
+  std::optional<std::uint32_t> max_entries_per_second;
 
   [[nodiscard]] std::string get_config_path() const;
   [[nodiscard]] Cluster open_cluster(const ClusterOptions& options = {}) const;
   [[nodiscard]] Client open_session() const;
+  /// Returns this invocation with root's credentials, or nothing unless its certificate is an admin's.
+  [[nodiscard]] std::optional<Invocation> try_act_as_root() const;
   /// Credentials that no option sets are those of this process.
   [[nodiscard]] CallOptions get_call_options() const;
 

@@ -40,6 +40,7 @@ int main(int argument_count, char** arguments) {
     add_run_command(command_line);
     add_history_command(command_line);
     add_tree_commands(command_line);
+    add_scan_commands(command_line);
     add_content_commands(command_line);
     add_import_command(command_line);
     add_operation_commands(command_line);

@@ -1,7 +1,4 @@
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <cstdlib>
 #include <fstream>
@@ -13,10 +10,9 @@
 #include "cli/maintenance/scrub.h"
 #include "cli/maintenance/store_administration.h"
 #include "cli/maintenance_job.h"
+#include "cli/path_restore/path_restorer.h"
 #include "cli/store_commands.h"
 #include "cli/terminal_text.h"
-#include "common/config/files.h"
-#include "common/net/random_seed.h"
 
 namespace fieldlock::cli {
 namespace {
@@ -32,6 +28,7 @@ struct MaintenanceArguments : JobArguments {
   bool is_check_only = false;
   bool includes_objects = false;
   bool may_renumber_inodes = false;
+  PathRestoreOptions path_restore;
 };
 
 std::vector<std::uint16_t> get_skipped_servers(const ScrubReport& report) {
@@ -150,6 +147,8 @@ int run_restore(const MaintenanceArguments& arguments, const Invocation& invocat
     print_backup_summary(backup->get_summary(), invocation, "The backup is intact.", [](JsonWriter&) {});
     return EXIT_SUCCESS;
   }
+  if (!arguments.path_restore.source.path.empty())
+    return restore_path(*backup, arguments.path_restore, arguments, invocation);
   const RestoreReport report = run_job("restore", arguments, invocation, [&](MaintenanceSession& session) {
     return restore_cluster(session, *backup, arguments.may_renumber_inodes);
   });
@@ -175,6 +174,32 @@ int run_restore(const MaintenanceArguments& arguments, const Invocation& invocat
   return EXIT_SUCCESS;
 }
 
+void define_restore(const Command& command, MaintenanceArguments& arguments, Invocation& invocation) {
+  command.add_text("FILE", arguments.path, "Written by backup");
+  CLI::Option* check =
+      command.add_flag("--check-only", arguments.is_check_only, "Check FILE, and contact no cluster");
+  CLI::Option* renumber =
+      command.add_flag("--renumber-inodes", arguments.may_renumber_inodes,
+                       "Allow a cluster with fewer shards; a mount then loses file contents");
+  PathRestoreOptions& options = arguments.path_restore;
+  CLI::Option* path =
+      command.add_path("--path", options.source, "Copy only this file or subtree, into the running cluster");
+  path->excludes(check, renumber);
+  command.add_path("--to", options.destination, "Its new path (default: the same)")->needs(path);
+  const auto add_policy = [&](const std::string& name, ConflictPolicy policy,
+                              const std::string& description) {
+    return command.get_app()
+        .add_flag_callback(
+            name, [&options, policy] { options.conflict_policy = policy; }, description)
+        ->needs(path);
+  };
+  CLI::Option* keep = add_policy("--keep-existing", ConflictPolicy::keep,
+                                 "Add only the missing names, or continue a restore");
+  add_policy("--overwrite", ConflictPolicy::overwrite, "Also replace existing non-directories")
+      ->excludes(keep);
+  command.add_max_rate_option(invocation, "Entries")->needs(path);
+}
+
 }  // namespace
 
 void add_maintenance_commands(CommandLine& command_line) {
@@ -186,25 +211,24 @@ void add_maintenance_commands(CommandLine& command_line) {
         });
   };
   add_command({"scrub", section, "Recount totals and link counts, and compare the replicas", "scrub"},
-              run_scrub, [](const Command& command, MaintenanceArguments& arguments) {
+              run_scrub, [&](const Command& command, MaintenanceArguments& arguments) {
                 add_pause_option(command, arguments);
+                command.add_max_rate_option(command_line.get_invocation(), "Entries");
                 command.add_flag("--objects", arguments.includes_objects,
                                  "Also read every object of the content store, and verify its checksums");
                 add_data_directory_option(command, arguments.data_directory,
                                           "Also check the bases in this frozen data directory");
               });
   add_command({"backup", section, "Write a consistent copy of the tree to a file", "backup tree.backup"},
-              run_backup, [](const Command& command, MaintenanceArguments& arguments) {
+              run_backup, [&](const Command& command, MaintenanceArguments& arguments) {
                 command.add_text("FILE", arguments.path, "It must not exist");
                 add_pause_option(command, arguments);
+                command.add_max_rate_option(command_line.get_invocation(), "Entries");
               });
-  add_command({"restore", section, "Load a backup into a new cluster", "restore tree.backup"}, run_restore,
-              [](const Command& command, MaintenanceArguments& arguments) {
-                command.add_text("FILE", arguments.path, "Written by backup");
-                command.add_flag("--check-only", arguments.is_check_only,
-                                 "Check FILE, and contact no cluster");
-                command.add_flag("--renumber-inodes", arguments.may_renumber_inodes,
-                                 "Allow a cluster with fewer shards; a mount then loses file contents");
+  add_command({"restore", section, "Load a backup into a new cluster, or a path of it into a running one",
+               "restore tree.backup\nrestore tree.backup --path /out/run1 --to /out/run1.restored"},
+              run_restore, [&](const Command& command, MaintenanceArguments& arguments) {
+                define_restore(command, arguments, command_line.get_invocation());
               });
   add_store_commands(command_line);
   add_data_directory_commands(command_line);

@@ -33,6 +33,7 @@ auto run_job(std::string_view name, const JobArguments& arguments, const Invocat
       .on_progress = [&](std::uint64_t count) { progress.update(entry_count = count); }};
   if (invocation.timeout_ms) options.timeout = *invocation.timeout_ms * 1ms;
   options.max_pause = arguments.max_pause.value_or(options.max_pause);
+  options.max_entries_per_second = invocation.max_entries_per_second.value_or(0);
   const Cluster cluster = invocation.open_cluster();
   client::DirectConnections connections{cluster};
   MaintenanceSession session{connections.get_caller(), cluster.get_server_count(), std::move(options)};

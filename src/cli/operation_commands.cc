@@ -38,6 +38,17 @@ int run_request(const AnyRequest& request, const Invocation& invocation) {
                                  invocation.open_session().execute(request, invocation.get_call_options()));
 }
 
+int run_wait(const Wait& request, const Invocation& invocation) {
+  Client client = invocation.open_session();
+  CallOptions options = invocation.get_call_options();
+  // Without --timeout-ms, only servers that do not answer end the command.
+  if (!invocation.timeout_ms) options.timeout = std::chrono::minutes{10};
+  Result<AnyReply> result = client.execute(request, options);
+  while (!invocation.timeout_ms && !result && result.error().status == Status::not_found)
+    result = client.execute(request, options);
+  return invocation.print_result(request, result);
+}
+
 /// Without a limit, the reply holds the entries of all pages.
 int run_list(const ListArguments& arguments, const Invocation& invocation) {
   List request = arguments.request;
@@ -191,6 +202,13 @@ void add_read_operations(CommandLine& command_line) {
   add_operation<Readlink>(command_line, "Show a symlink's target", "/out/latest", define_path<Readlink>);
   add_operation<Locate>(command_line, "Show the servers of an inode and its fragments", "/out",
                         define_path<Locate>);
+  command_line.add_call_command<Wait>(
+      {"wait", section, "Wait until a path exists; without --timeout-ms, for ever",
+       "wait --timeout-ms 60000 /out/done"},
+      run_wait, [](const Command& command, Wait& request) {
+        define_path(command, request);
+        command.add_flag("--no-follow", request.follow, "Accept a symlink without a target", false);
+      });
   command_line.add_call_command<ListArguments>(
       {"list", section, "List a directory's entries, unsorted", "list --groups size --limit 100 --json /out"},
       run_list, [](const Command& command, ListArguments& arguments) {

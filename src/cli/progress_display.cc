@@ -32,8 +32,8 @@ void ProgressDisplay::print_summary(std::uint64_t entry_count, std::uint64_t fai
 
 std::string ProgressDisplay::format_progress(std::uint64_t entry_count) const {
   const double seconds = std::chrono::duration<double>(Clock::now() - start_time_).count();
-  return fmt::format("{}: {} entries in {:.1f} s ({:.0f}/s)", command_name_, entry_count, seconds,
-                     static_cast<double>(entry_count) / seconds);
+  return fmt::format("{}: {} entries in {:.1f} s ({:.0f}/s){}", command_name_, entry_count, seconds,
+                     static_cast<double>(entry_count) / seconds, describe_ ? ", " + describe_() : "");
 }
 
 }  // namespace fieldlock::cli

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,8 @@ class ProgressDisplay {
 
   /// Shows `entry_count` if an update is due.
   void update(std::uint64_t entry_count);
+  /// `describe` returns text that follows the count.
+  void set_details(std::function<std::string()> describe) { describe_ = std::move(describe); }
   /// Erases the line on a terminal, so that other output can follow.
   void clear_line();
   void print_summary(std::uint64_t entry_count, std::uint64_t failure_count = 0);
@@ -26,6 +29,7 @@ class ProgressDisplay {
   [[nodiscard]] std::string format_progress(std::uint64_t entry_count) const;
 
   std::string command_name_;
+  std::function<std::string()> describe_;
   bool is_quiet_;
   bool is_terminal_;
   bool is_line_shown_ = false;

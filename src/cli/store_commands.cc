@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdlib>
 
+#include "cli/backup_rotation.h"
 #include "cli/maintenance/store_administration.h"
 #include "cli/maintenance_job.h"
 #include "cli/terminal_text.h"
@@ -15,6 +16,8 @@ namespace {
 struct StoreArguments : JobArguments {
   std::uint64_t id = 0;  ///< Of a backup or an epoch.
   std::string dependent;
+  std::string directory;
+  std::uint32_t kept_count = 0;
   bool may_release_later_backups = false;
   bool may_destroy_other_cluster = false;
 };
@@ -194,7 +197,7 @@ void add_store_commands(CommandLine& command_line) {
     add_id_argument(command, arguments, "BACKUP", "Its id, from `backups list`");
   };
 
-  start_group("backups", "List and release the backups whose contents the store keeps");
+  start_group("backups", "List, release and rotate the backups whose contents the store keeps");
   add_command({"list", "Commands", "List the backups, and what depends on them", "backups list"}, run_list,
               define_nothing);
   add_command({"release", "Commands", "Free the contents that only this backup needs",
@@ -207,6 +210,24 @@ void add_store_commands(CommandLine& command_line) {
                 command.add_text("DEPENDENT", arguments.dependent,
                                  "A restored cluster, or one of its backups");
               });
+
+  add_command(
+      {"rotate", "Commands", "Add a backup to a directory, and release and delete its oldest ones",
+       "backups rotate --keep 14 /var/backups/fieldlock"},
+      [](const StoreArguments& arguments, const Invocation& invocation) {
+        return rotate_backups(arguments.directory, arguments.kept_count, arguments, invocation);
+      },
+      [&](const Command& command, StoreArguments& arguments) {
+        command.add_text("DIRECTORY", arguments.directory, "It holds the backups of one cluster");
+        command
+            .add_parsed("--keep", "N", "Backups to keep, with the new one",
+                        [&arguments](const std::string& text) {
+                          arguments.kept_count = parse_integer("--keep", text, 1, 100'000);
+                        })
+            ->required();
+        add_pause_option(command, arguments);
+        command.add_max_rate_option(command_line.get_invocation(), "Entries");
+      });
 
   start_group("store", "Maintain the content store");
   add_command({"status", "Commands", "Show whose objects the cluster uses, and may delete", "store status"},

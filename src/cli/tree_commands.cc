@@ -130,11 +130,7 @@ void add_tree_commands(CommandLine& command_line) {
   const auto add_max_rate = [&invocation = command_line.get_invocation()](auto define) {
     return [&invocation, define](const Command& command, auto& arguments) {
       define(command, arguments);
-      command.add_parsed("--max-rate", "N", "Entries of a tree per second (default: unlimited)",
-                         [&invocation](const std::string& text) {
-                           invocation.max_entries_per_second =
-                               parse_integer("--max-rate", text, 1, 100'000'000);
-                         });
+      command.add_max_rate_option(invocation, "Entries of a tree");
     };
   };
   command_line.add_call_command<LsArguments>(

@@ -12,12 +12,6 @@
 #include "common/json/members.h"
 
 namespace fieldlock::cli {
-namespace {
-
-/// Each active task has at most one call in flight, and one page of entries for each level of its depth.
-constexpr std::size_t max_active_task_count = 256;
-
-}  // namespace
 
 std::string format_json_row(std::string_view path, const Result<AnyReply>& result,
                             const std::optional<std::string>& target) {
@@ -44,7 +38,7 @@ std::string TreeEntry::build_path() const {
 }
 
 Task<> TreeWalker::TaskGroup::start_task(Task<> task) {
-  if (walker_->active_task_count_ >= max_active_task_count) {
+  if (walker_->active_task_count_ >= walker_->max_task_count_) {
     co_await task;
     co_return;
   }
@@ -74,9 +68,7 @@ TreeWalker::TreeWalker(const Invocation& invocation, Client client, std::string_
     : command_name_(command_name),
       is_json_(invocation.is_json),
       options_(invocation.get_call_options()),
-      entry_interval_(invocation.max_entries_per_second ? std::chrono::nanoseconds{std::chrono::seconds{1}} /
-                                                              *invocation.max_entries_per_second
-                                                        : std::chrono::nanoseconds{}),
+      limiter_(invocation.max_entries_per_second.value_or(0)),
       client_(std::move(client)),
       progress_(command_name, is_quiet) {}
 
@@ -134,14 +126,9 @@ Task<Result<void>> TreeWalker::visit_children(const TreeEntry& directory, Groups
   co_return result;
 }
 
-void TreeWalker::count_entry() {
-  // Later entries make up for a sleep that takes too long, but not for a stall.
-  constexpr std::chrono::milliseconds max_credit{50};
-  ++entry_count_;
-  if (entry_interval_.count() == 0) return;
-  next_entry_time_ =
-      std::max(next_entry_time_, std::chrono::steady_clock::now() - max_credit) + entry_interval_;
-  std::this_thread::sleep_until(next_entry_time_);
+void TreeWalker::pace_entry() {
+  if (limiter_.get_rate() == 0) return;
+  std::this_thread::sleep_for(limiter_.charge_units(BootClock::now(), 1));
   progress_.update(entry_count_);
 }
 
@@ -163,7 +150,8 @@ void TreeWalker::print_output(std::string_view text) {
   std::ignore = std::fwrite(text.data(), 1, text.size(), stdout);
 }
 
-void TreeWalker::print_summary() {
+void TreeWalker::print_summary(
+    std::initializer_list<std::pair<std::string_view, std::uint64_t>> further_counts) {
   progress_.print_summary(entry_count_, failure_count_);
   if (!is_json_) return;
   std::string output;
@@ -172,6 +160,7 @@ void TreeWalker::print_summary() {
   writer.write("status", get_status_name(first_failure_));
   writer.write("entry_count", entry_count_);
   writer.write("failure_count", failure_count_);
+  for (const auto& [key, count] : further_counts) writer.write(key, count);
   writer.end_line();
   print_output(output);
 }

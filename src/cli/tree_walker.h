@@ -10,6 +10,7 @@
 
 #include "cli/completion_queue.h"
 #include "cli/invocation.h"
+#include "cli/maintenance/rate_limiter.h"
 #include "cli/progress_display.h"
 #include "common/base/task.h"
 
@@ -64,6 +65,12 @@ class TreeWalker {
     return client_.get_effective_credentials(options_.credentials);
   }
 
+  [[nodiscard]] Client& get_client() { return client_; }
+  [[nodiscard]] const CallOptions& get_call_options() const { return options_; }
+  [[nodiscard]] ProgressDisplay& get_progress() { return progress_; }
+  /// For a command whose tasks hold no listing.
+  void set_max_task_count(std::size_t task_count) { max_task_count_ = task_count; }
+
   /// Runs `task` to its end, and shows progress meanwhile.
   void run_task(Task<> task);
 
@@ -108,16 +115,21 @@ class TreeWalker {
       report_entry_error(entry, result.error());
     }
   }
-  /// Blocks while the count is ahead of Invocation::max_entries_per_second.
-  void count_entry();
+  void count_entry() {
+    add_progress(1);
+    pace_entry();
+  }
+  void add_progress(std::uint64_t entry_count) { entry_count_ += entry_count; }
+  /// Blocks while the calls of this method are ahead of Invocation::max_entries_per_second.
+  void pace_entry();
   void report_entry_error(const TreeEntry& entry, const Error& error);
   void report_error(std::string_view path, const Error& error);
   void print_output(std::string_view text);
   /// With --json, each later error is also a line of standard output. For commands without a summary.
   void enable_error_rows() { prints_error_rows_ = is_json_; }
 
-  /// Prints the counts on standard error, and with --json on standard output.
-  void print_summary();
+  /// Prints the counts on standard error, and with --json on standard output, followed by `further_counts`.
+  void print_summary(std::initializer_list<std::pair<std::string_view, std::uint64_t>> further_counts = {});
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
   [[nodiscard]] int get_exit_code() const { return failure_count_ == 0 ? 0 : 1; }
 
@@ -131,8 +143,7 @@ class TreeWalker {
   bool is_json_;
   bool prints_error_rows_ = false;
   CallOptions options_;
-  std::chrono::nanoseconds entry_interval_;  ///< Zero without a limit.
-  std::chrono::steady_clock::time_point next_entry_time_;
+  RateLimiter limiter_;
   CompletionQueue completions_;
   Client client_;
   ProgressDisplay progress_;
@@ -141,6 +152,8 @@ class TreeWalker {
   std::uint64_t failure_count_ = 0;
   Status first_failure_ = Status::ok;
   std::size_t active_task_count_ = 1;  ///< Tasks that are not waiting for their group.
+  /// Each active task has at most one call in flight, and one page of entries for each level of its depth.
+  std::size_t max_task_count_ = 256;
   TaskScope tasks_;
 };
 

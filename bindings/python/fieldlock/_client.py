@@ -155,6 +155,11 @@ class Client:
             raise make_error(reply, path)
         return reply is None
 
+    def wait(self, path: Location, timeout: float | None = None, *, follow_symlinks: bool = True) -> None:
+        """Return once `path` exists. Raise FileNotFoundError after `timeout` seconds, by default the client's."""
+        client = self if timeout is None else self.with_timeout(timeout)
+        client._call(_native.make_wait(path, follow_symlinks), path)
+
     def readlink(self, path: Location) -> str:
         """Return the target of a symlink."""
         return self._call(_native.make_readlink(path), path)

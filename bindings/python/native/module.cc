@@ -124,6 +124,7 @@ void define_requests(py::module_& module) {
   define_request<Rmdir>(module, "make_rmdir");
   define_request<Stat, Groups, bool>(module, "make_stat");
   define_request<Access, uint32_t>(module, "make_access");
+  define_request<Wait, bool>(module, "make_wait");
   define_request<Readlink>(module, "make_readlink");
   define_request<List, string, uint32_t, Groups>(module, "make_list");
   define_request<Totals>(module, "make_totals");

@@ -110,3 +110,15 @@ def test_child_of_fork_needs_new_client(client, directory):
             os._exit(0)
     os.waitpid(pid, 0)
     assert client.listdir(directory) == ["child"]
+
+
+def test_wait_returns_once_the_path_exists(client, other_client, directory):
+    path = f"{directory}/run/done"
+    with pytest.raises(FileNotFoundError):
+        client.wait(path, timeout=2)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        waiter = executor.submit(client.wait, path)
+        other_client.mkdir(f"{directory}/run")
+        assert not waiter.done()
+        other_client.create(path)
+        waiter.result()

@@ -24,6 +24,8 @@ Task<OrError<>> write_header(Cut& cut, BackupWriter& writer, std::int64_t start_
 
 Task<OrError<>> write_blocks(Cut& cut, BackupWriter& writer) {
   MaintenanceSession& session = cut.get_session();
+  // An entry has a name and an inode, which two replicas read.
+  session.limit_row_rate(2 * std::clamp<std::size_t>(cut.get_replicas(ShardId{}).size(), 1, 2));
   BackupVerifier verifier{cut};
   // Each kind of each shard has two tasks: its copy and its reference.
   const auto run_task = [&](std::size_t index) {

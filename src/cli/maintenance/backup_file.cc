@@ -78,6 +78,12 @@ OrError<BackupReader> BackupReader::open(std::istream& input,
   return reader;
 }
 
+OrError<BackupHeader> BackupReader::peek_header(std::istream& input) {
+  BackupReader reader{input};
+  if (const OrError<> result = reader.read_header(); !result) return std::unexpected(result.error());
+  return reader.summary_.header;
+}
+
 OrError<std::string> BackupReader::read_bytes(std::size_t byte_count) {
   std::string bytes(byte_count, '\0');
   input_->read(bytes.data(), static_cast<std::streamsize>(byte_count));

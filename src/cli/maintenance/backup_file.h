@@ -71,6 +71,9 @@ class BackupReader {
   [[nodiscard]] static OrError<BackupReader> open(std::istream& input,
                                                   const std::function<void(std::uint64_t)>& on_progress);
 
+  /// Reads and checks only the header, so the backup may be incomplete.
+  [[nodiscard]] static OrError<BackupHeader> peek_header(std::istream& input);
+
   [[nodiscard]] const BackupSummary& get_summary() const { return summary_; }
   /// Returns the blocks of `kinds`, in the order of the file.
   [[nodiscard]] std::vector<BlockLocation> find_blocks(std::initializer_list<RowKind> kinds) const;

@@ -50,6 +50,8 @@ class BackupRegistry {
   Task<OrError<>> release_backup(BackupId backup, NamespaceEpoch epoch);
   Task<OrError<>> remove_dependent(BackupId backup, std::string dependent);
 
+  /// Returns why the backup of `source` cannot be restored, or an empty string. An error is one of the store.
+  Task<OrError<std::string>> find_restore_refusal(InheritedEpoch source);
   /// Makes `cluster` a dependent of the backups of `lineage`. Fails if the last one is released.
   Task<OrError<>> register_restore(NamespaceEpoch cluster, Lineage lineage);
 
@@ -62,8 +64,6 @@ class BackupRegistry {
   /// Deletes the markers of the releases of `backup` that have not begun to erase pins, and stops those.
   Task<StoreResult<>> withdraw_releases(BackupId backup, NamespaceEpoch epoch);
   Task<OrError<>> delete_markers(BackupId backup, NamespaceEpoch epoch);
-  /// Returns why the backup of `source` cannot be restored, or an empty string. An error is one of the store.
-  Task<OrError<std::string>> find_restore_refusal(InheritedEpoch source);
 
   MaintenanceSession& session_;
   RemoteStore store_;

@@ -40,9 +40,17 @@ class Cut {
   template <class Query>
   Task<Result<typename Query::Result>> query_replica(ServerId server, ShardId shard, Query query,
                                                      bool is_resolved = false) {
+    if constexpr (requires { query.range; })
+      query.range.max_row_count = session_.limit_page_size(query.range.max_row_count);
     auto result = co_await session_.call<typename Query::Result>(
         server, ImageRequest{id_, shard, is_resolved, std::move(query)}, session_.get_options().timeout);
-    if (!result) drop_replica(server, shard, result.error());
+    if (!result) {
+      drop_replica(server, shard, result.error());
+    } else if constexpr (requires { result->row_count; }) {
+      co_await session_.pace_rows(result->row_count);
+    } else if constexpr (requires { result->block; }) {
+      co_await session_.pace_rows(result->block.row_count);
+    }
     co_return result;
   }
 

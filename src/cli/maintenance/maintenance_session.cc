@@ -32,6 +32,16 @@ Task<OrError<>> MaintenanceSession::run_tasks(std::size_t task_count, std::size_
   co_return co_await queue.outcome;
 }
 
+std::uint32_t MaintenanceSession::limit_page_size(std::uint32_t row_count) const {
+  if (row_limiter_.get_rate() == 0) return row_count;
+  return std::min<std::uint64_t>(row_count, 1 + (row_limiter_.get_rate() / (2 * get_concurrency())));
+}
+
+Task<> MaintenanceSession::pace_rows(std::uint64_t row_count) {
+  const Duration pause = row_limiter_.charge_units(get_scheduler().get_time(), row_count);
+  if (pause != Duration{}) co_await sleep_for(get_scheduler(), pause);
+}
+
 std::unexpected<Error> MaintenanceSession::make_server_error(ServerId server, Status status,
                                                              std::string_view message) {
   return client::make_error(status, fmt::format("server {}: {}", std::to_underlying(server), message));

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "cli/maintenance/rate_limiter.h"
 #include "client/direct_caller.h"
 #include "common/net/or_error.h"
 #include "server/maintenance/maintenance_messages.h"
@@ -14,6 +15,7 @@ struct MaintenanceOptions {
   Duration timeout = 30s;
   /// The longest pause of writes in one attempt to take a cut.
   Duration max_pause = 100ms;
+  std::uint32_t max_entries_per_second = 0;  ///< 0 is no limit.
   /// Receives the number of directory entries that have been processed.
   std::function<void(std::uint64_t)> on_progress = [](std::uint64_t /*entry_count*/) {};
 };
@@ -41,6 +43,15 @@ class MaintenanceSession {
   Task<Result<std::vector<ServerId>>> find_servers();
 
   void add_progress(std::uint64_t entry_count) { options_.on_progress(entry_count_ += entry_count); }
+
+  /// Starts to apply max_entries_per_second to a command that reads `rows_per_entry` rows for each entry.
+  void limit_row_rate(std::size_t rows_per_entry) {
+    row_limiter_ = RateLimiter{options_.max_entries_per_second * rows_per_entry};
+  }
+  /// Returns a page size of at most `row_count`, with which all requests in flight are half a second of work.
+  [[nodiscard]] std::uint32_t limit_page_size(std::uint32_t row_count) const;
+  /// Pauses for as long as the rate limit allots to `row_count` rows.
+  Task<> pace_rows(std::uint64_t row_count);
 
   /// The message of an error names the server.
   template <class Reply>
@@ -115,6 +126,7 @@ class MaintenanceSession {
   MaintenanceOptions options_;
   ClusterMap cluster_map_;
   std::uint64_t entry_count_ = 0;
+  RateLimiter row_limiter_;
   std::size_t member_index_ = 0;  ///< Of the member that call_any_server tries first.
 };
 

@@ -217,6 +217,20 @@ Task<OrError<Lineage>> find_base_lineage(MaintenanceSession& session, const Back
 
 }  // namespace
 
+Task<OrError<bool>> check_pinned_contents(MaintenanceSession& session, BackupReader& backup) {
+  const OrError<bool> has_store = co_await session.query_store_presence();
+  if (!has_store) co_return has_store;
+  const OrError<Lineage> lineage = make_restored_lineage(backup);
+  if (!lineage) co_return std::unexpected(lineage.error());
+  if (lineage->empty()) co_return false;
+  if (!*has_store)
+    co_return make_failure("the backup's contents are in a content store, and this cluster has none");
+  BackupRegistry registry{session};
+  const OrError<std::string> refusal = co_await registry.find_restore_refusal(lineage->back());
+  if (!refusal || !refusal->empty()) co_return std::unexpected(refusal ? *refusal : refusal.error());
+  co_return true;
+}
+
 Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, BackupReader& backup,
                                              bool may_renumber_inodes) {
   const OrError<bool> has_store = co_await session.query_store_presence();

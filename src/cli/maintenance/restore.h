@@ -18,4 +18,8 @@ struct RestoreReport {
 Task<OrError<RestoreReport>> restore_cluster(MaintenanceSession& session, BackupReader& backup,
                                              bool may_renumber_inodes);
 
+/// Returns whether `backup` has pinned its contents. Fails if it has, and the cluster's store does not keep
+/// them.
+Task<OrError<bool>> check_pinned_contents(MaintenanceSession& session, BackupReader& backup);
+
 }  // namespace fieldlock

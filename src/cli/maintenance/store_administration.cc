@@ -189,6 +189,7 @@ Task<OrError<>> verify_shard(MaintenanceSession& session, ShardId shard, Verific
     if (!page) co_return std::unexpected(page.error());
     report.verified_object_count += page->object_count;
     report.verified_byte_count += page->byte_count;
+    co_await session.pace_rows(page->object_count);
     session.add_progress(page->object_count);
     for (const ObjectProblem& problem : page->problems) {
       if (report.problems.size() >= max_problem_count) {
@@ -266,6 +267,7 @@ Task<OrError<SweepPage>> sweep_store(MaintenanceSession& session) {
 Task<OrError<>> verify_objects(MaintenanceSession& session, ScrubReport& report) {
   BackupRegistry registry{session};
   if (OrError<> loaded = co_await registry.load_status(); !loaded) co_return loaded;
+  session.limit_row_rate(1);
   co_return co_await session.run_tasks(
       session.get_cluster_map().shard_count, session.get_concurrency(), [&](std::size_t shard) {
         return verify_shard(session, static_cast<ShardId>(shard), {registry.list_owned_epochs(), ""}, report);

@@ -155,6 +155,12 @@ fieldlock_status fieldlock_make_temporary_path(const char* final_path, fieldlock
   return write_bytes(path, make_temporary_path(final_path));
 }
 
+fieldlock_status fieldlock_wait(fieldlock_client* client, fieldlock_location location, uint32_t flags,
+                                const fieldlock_options* options) {
+  if (!check_flags(flags, FIELDLOCK_NO_FOLLOW)) return FIELDLOCK_EINVAL;
+  return run_call(client, Wait{convert_location(location), flags == 0}, options);
+}
+
 fieldlock_status fieldlock_readlink(fieldlock_client* client, fieldlock_location location,
                                     fieldlock_buffer* target, const fieldlock_options* options) {
   return run_call(client, Readlink{convert_location(location)}, options,

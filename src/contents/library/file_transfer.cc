@@ -110,6 +110,10 @@ Result<void> FileWriter::write_bytes(std::uint64_t offset, std::string_view byte
   return {};
 }
 
+Result<void> FileWriter::set_size(std::uint64_t size) {
+  return convert_result(file_->start_truncation(handle_, size));
+}
+
 Result<std::uint64_t> FileWriter::copy_bytes(int descriptor, std::uint64_t offset, std::uint64_t length) {
   std::uint64_t copied_bytes = 0;
   while (copied_bytes < length) {
@@ -139,7 +143,7 @@ Result<void> FileWriter::write_descriptor(int descriptor, std::string_view head)
     if (data < 0 && errno == ENXIO) {
       position = ::lseek(descriptor, 0, SEEK_END);
       if (position < 0) return make_local_io_error("seek in the source");
-      return convert_result(file_->start_truncation(handle_, std::max(position, start) - start));
+      return set_size(std::max(position, start) - start);
     }
     // A file system that cannot report holes is read whole.
     if (data < 0) break;

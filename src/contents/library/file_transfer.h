@@ -22,6 +22,8 @@ class FileWriter {
   /// Gets the lease, and empties the file. A file that its create has leased needs neither.
   [[nodiscard]] Result<void> start_replacement();
   [[nodiscard]] Result<void> write_bytes(std::uint64_t offset, std::string_view bytes);
+  /// Bytes that it adds are a hole.
+  [[nodiscard]] Result<void> set_size(std::uint64_t size);
   /// Fills the empty file with `head`, and the bytes of `descriptor` from its position on. It keeps the
   /// holes.
   [[nodiscard]] Result<void> write_descriptor(int descriptor, std::string_view head = {});

@@ -58,6 +58,11 @@ struct QueryEvaluation {
     return values;
   }
 
+  FindQuery::Result operator()(const FindQuery& query) const {
+    return find_entries(query, rows, context.shard);
+  }
+  MatchQuery::Result operator()(const MatchQuery& query) const { return match_inodes(query, rows); }
+
   DigestQuery::Result operator()(const DigestQuery& query) const {
     DigestQuery::Result page;
     page.next_key = scan_page(rows, query.range, [&](std::string_view key, std::string_view value) {
@@ -97,6 +102,7 @@ struct QueryEvaluation {
     BalanceQuery::Result page;
     page.next_key = scan_page(rows, query.range, [&](std::string_view key, std::string_view value) {
       for_each_summand(key, value, context, add_summand);
+      ++page.row_count;
       return balances.size() < max_page_balance_count;
     });
     for (auto& [key, balance] : balances) page.balances.push_back(std::move(balance));

@@ -10,6 +10,7 @@
 
 #include "server/maintenance/equations.h"
 #include "server/maintenance/row_block.h"
+#include "server/maintenance/tree_queries.h"
 #include "server/namespace/rows.h"
 
 namespace fieldlock {
@@ -73,13 +74,15 @@ struct SketchQuery {
 struct BalanceQuery {
   struct Result {
     std::optional<std::string> next_key;
+    std::uint32_t row_count = 0;
     std::vector<EquationBalance> balances;
   };
   RowRange range;
   std::vector<std::uint32_t> buckets;
 };
 
-using ImageQuery = std::variant<RowsQuery, LookupQuery, DigestQuery, SketchQuery, BalanceQuery>;
+using ImageQuery =
+    std::variant<RowsQuery, LookupQuery, DigestQuery, SketchQuery, BalanceQuery, FindQuery, MatchQuery>;
 
 /// The arguments of a query beside the rows.
 struct ImageContext {

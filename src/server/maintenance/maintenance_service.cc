@@ -55,7 +55,8 @@ void MaintenanceService::start_cut_request(Request request, ReplyCallback on_rep
   if constexpr (std::same_as<Request, OpenCutRequest>) {
     cuts_.erase(request.cut);
     if (cuts_.size() >= max_cut_count)
-      return on_reply({Status::busy, fmt::format("{} scrubs or backups are running", max_cut_count)});
+      return on_reply(
+          {Status::busy, fmt::format("{} scrubs, backups, finds or purges are running", max_cut_count)});
     open_cut(request.cut);
   }
   const auto position = cuts_.find(request.cut);

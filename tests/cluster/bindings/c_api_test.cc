@@ -145,6 +145,8 @@ TEST_F(CApiTest, ChangesNames) {
   EXPECT_EQ(fieldlock_symlink(client_, symlink, "link", nullptr, nullptr), FIELDLOCK_OK);
   EXPECT_EQ(get_attributes(symlink).link_count, 2U);
   EXPECT_EQ(get_attributes(symlink, FIELDLOCK_NO_FOLLOW).type, FIELDLOCK_SYMLINK);
+  EXPECT_EQ(fieldlock_wait(client_, symlink, FIELDLOCK_NO_FOLLOW, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_wait(client_, symlink, FIELDLOCK_NO_REPLACE, nullptr), FIELDLOCK_EINVAL);
   EXPECT_EQ(fieldlock_readlink(client_, symlink, &buffer_, nullptr), FIELDLOCK_OK);
   EXPECT_EQ(get_bytes(), "link");
 

@@ -1,3 +1,3 @@
-add_test_suite(maintenance_test fieldlock_cluster_test_support fieldlock_namespace)
+add_test_suite(maintenance_test fieldlock_cluster_test_support fieldlock_namespace fieldlock_content_library)
 target_compile_definitions(maintenance_test PRIVATE WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/workloads")
 add_dependencies(maintenance_test fieldlock-bench)

@@ -1,9 +1,6 @@
 // Collection, backups and restores of real clusters with a content store.
 
-#include "cli/cluster/cluster_files.h"
-#include "client/content_calls.h"
-#include "cluster/maintenance/maintenance_support.h"
-#include "common/config/files.h"
+#include "cluster/maintenance/store_fixture.h"
 
 namespace fieldlock {
 namespace {
@@ -12,61 +9,6 @@ using nlohmann::json;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::SizeIs;
-
-/// Writes the files of a cluster of one server, with `store` and a short retention.
-void write_configs(const ClusterSandbox& sandbox, const std::optional<StoreConfig>& store) {
-  ClusterConfigs configs = take_value(create_cluster_configs(
-      {"127.0.0.1"}, {.base_port = sandbox.get_base_port(), .shard_count = 2, .store = store}));
-  configs.servers.front().content_retention_ms = 1000;
-  configs.servers.front().uses_realtime_threads = false;
-  take_value(write_cluster_configs(sandbox.get_cluster_directory(), configs));
-}
-
-class StoreMaintenance : public testing::TestWithParam<TestStore> {
- protected:
-  void SetUp() override {
-    if (GetParam() == TestStore::s3) SKIP_WITHOUT_S3_SERVER();
-    store.emplace(store_sandbox, GetParam());
-    start_cluster(source);
-    put_file(*source, "/block", block_bytes);
-    put_file(*source, "/pack", pack_bytes);
-  }
-
-  void start_cluster(std::optional<TestCluster>& cluster) const {
-    cluster.emplace(TestClusterOptions{.server_count = 1}, [&](const ClusterSandbox& sandbox) {
-      write_configs(sandbox, store->get_store_config());
-    });
-  }
-
-  void put_file(const TestCluster& cluster, const std::string& path, const std::string& bytes) const {
-    const std::filesystem::path local_path = store_sandbox.get_temporary_directory() / "local";
-    take_value(replace_file(local_path, bytes, private_file_mode));
-    run_report(cluster, {"put", "--uid", "0", local_path, path});
-  }
-
-  void expect_files(const TestCluster& cluster) const {
-    const CommandResult result = cluster.run_cli({"cat", "--uid", "0", "/block", "/pack"});
-    EXPECT_TRUE(result.standard_output == block_bytes + pack_bytes) << result.standard_error;
-  }
-
-  /// The sweep takes the duplicates that a slow store causes. The reports let retentions advance.
-  void wait_for_object_count(const TestCluster& cluster, std::size_t object_count) const {
-    Client client = cluster.open_session();
-    const std::unique_ptr<ContentCalls> calls = make_content_calls(client);
-    require_condition(fmt::format("the store has {} objects", object_count), [&] {
-      calls->call_async(RetentionReport{}, {}, [](const Result<RetentionReport::Reply>& /*result*/) {});
-      run_report(cluster, {"store", "sweep"});
-      return store->list_store_objects().size() == object_count;
-    });
-  }
-
-  const std::string block_bytes = std::string(300'000, 'b');
-  const std::string pack_bytes = std::string(3000, 'p');
-  ClusterSandbox store_sandbox;
-  std::optional<SandboxStore> store;
-  std::optional<TestCluster> source;
-  const std::string backup_path = store_sandbox.get_temporary_directory() / "tree.backup";
-};
 
 INSTANTIATE_TEST_SUITE_P(Store, StoreMaintenance, testing::Values(TestStore::directory, TestStore::s3),
                          [](const auto& kind) { return kind.param == TestStore::s3 ? "S3" : "Directory"; });
@@ -123,6 +65,32 @@ TEST_P(StoreMaintenance, ACopyOfTheServersDirectoriesIsRecognized) {
   source->start_all_servers();
   run_report(*source, {"rm", "--uid", "0", "/block", "/pack"});
   wait_for_object_count(*source, 0);
+}
+
+TEST_P(StoreMaintenance, ARotationReleasesAndRemovesOnlyItsOwnOldBackups) {
+  const std::filesystem::path directory = store_sandbox.get_temporary_directory();
+  const auto rotate = [&] { return run_report(*source, {"backups", "rotate", "--keep", "2", directory}); };
+  const std::string manual_id = run_report(*source, {"backup", backup_path}).at("id");
+  const std::string killed_path = directory / "fieldlock-20200101T000000.000Z.backup.0123abcd.partial";
+  run_report(*source, {"backup", killed_path});
+  std::filesystem::resize_file(killed_path, std::filesystem::file_size(killed_path) - 1);
+
+  const json first = rotate();
+  EXPECT_THAT(first.at("removed_paths"), ElementsAre(killed_path));
+  const json second = rotate();
+  EXPECT_THAT(second.at("removed_paths"), SizeIs(0));
+  const json third = rotate();
+  EXPECT_THAT(third.at("removed_paths"), ElementsAre(first.at("path")));
+  EXPECT_FALSE(std::filesystem::exists(first.at("path").get<std::string>()));
+  const json listing = run_report(*source, {"backups", "list"});
+  std::vector<json> ids;
+  for (const json& backup : listing.at("backups")) ids.push_back(backup.at("id"));
+  EXPECT_THAT(ids, ElementsAre(manual_id, second.at("id"), third.at("id")));
+
+  source->kill_server(0);
+  EXPECT_EQ(source->run_cli({"backups", "rotate", "--keep", "1", "--timeout-ms", "100", directory}).exit_code,
+            1);
+  EXPECT_TRUE(std::filesystem::exists(second.at("path").get<std::string>()));
 }
 
 }  // namespace
