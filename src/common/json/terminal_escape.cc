@@ -21,8 +21,10 @@ bool is_control_character(std::string_view character) {
   // NOLINTEND(misc-misleading-bidirectional)
 }
 
-/// Also puts a backslash before each of `special_characters`.
+/// Also puts a backslash before each of `special_characters`, which are among \\ and '.
 std::string escape_bytes(std::string_view bytes, std::string_view special_characters) {
+  const auto is_plain = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '\\' && byte != '\''; };
+  if (std::ranges::all_of(bytes, is_plain)) return std::string{bytes};
   std::string text;
   while (!bytes.empty()) {
     const std::size_t length = get_utf8_sequence_length(bytes);
