@@ -106,7 +106,9 @@ bool Execution::is_existing(InodeId inode) {
   const auto has_link = [](const Links& links) { return !links.empty(); };
   const std::optional<bool> is_linked =
       observe<Links>({inode, Field::links}, Check::field_group, false, has_link);
-  return is_linked && (*is_linked || (model_.get_inode(inode).is_retained && guess(Check::field_group)));
+  // A nameless file is erased at a time that no call determines.
+  const bool may_be_nameless = model_.get_inode(inode).is_retained && get_input().status != Status::not_found;
+  return is_linked && (*is_linked || may_be_nameless);
 }
 
 const std::vector<InodeId>& Execution::list_possible_parents(InodeId directory) {
