@@ -19,8 +19,8 @@ constexpr std::size_t max_outbox_bytes = std::size_t{1} << 20U;
 constexpr std::size_t max_remembered_incarnation_count = 16;
 /// A write takes three round trips of links, and most of them take less than twice the average.
 constexpr int round_trip_count_per_reply = 6;
-/// A round with frames to this many servers takes a whole interval, however large the cluster is.
-constexpr std::size_t max_full_round_frame_count = 15;
+/// A round with this many messages takes a whole interval, however large the cluster is.
+constexpr std::size_t max_full_round_message_count = 15;
 
 }  // namespace
 
@@ -87,19 +87,22 @@ void Mesh::flush() {
     peer.send_deadline = TimePoint::max();
     return true;
   });
-  if (sent_count > 0) end_round(sent_count);
+  if (sent_count > 0) end_round();
   if (!pending_servers_.empty()) round_clock_.request_round(next_deadline);
 }
 
-void Mesh::end_round(std::size_t frame_count) {
+void Mesh::end_round() {
   const bool is_relaying = relays_ != nullptr && relays_->is_relaying();
   const Duration round_trip = round_trips_.get_median();
   const Duration interval = options_.get_interval(round_trip, is_relaying);
-  // Otherwise a few acknowledgements to one leader would delay the messages to all other servers.
-  const std::size_t full_frame_count =
-      std::clamp<std::size_t>(known_peer_count_, 1, max_full_round_frame_count);
-  round_clock_.record_round(interval, static_cast<double>(std::min(frame_count, full_frame_count)) /
-                                          static_cast<double>(full_frame_count));
+  // A few acknowledgements must not delay all other messages. Counting frames instead would shorten the
+  // rounds of a loaded server too, which has urgent messages for only half of its peers.
+  const std::uint64_t full_count =
+      std::clamp<std::size_t>(known_peer_count_, 1, max_full_round_message_count);
+  const std::uint64_t message_count =
+      sent_message_count_ - std::exchange(charged_message_count_, sent_message_count_);
+  round_clock_.record_round(
+      interval, static_cast<double>(std::min(message_count, full_count)) / static_cast<double>(full_count));
   if (round_trip > 0s) set_own_round_trip(round_trip);
   shared_->round_interval.store(interval);
   shared_->reply_allowance.store(is_relaying ? round_trip_count_per_reply * (round_trip + interval / 2) : 0s);

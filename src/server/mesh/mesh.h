@@ -94,7 +94,7 @@ class Mesh : public MeshEndpoint {
   bool accept_header(ServerId server, const FrameHeader& header);
   bool receive_frame(ServerId server, std::string_view frame, Path path, const Handler& handler);
   bool dispatch(Peer sender, Decoder& decoder, Path path, const Handler& handler);
-  void end_round(std::size_t frame_count);
+  void end_round();
   void schedule_epoch_advance();
 
   void send_relay_message(ServerId server, const RelayMessage& message);
@@ -113,7 +113,8 @@ class Mesh : public MeshEndpoint {
   TimePoint epoch_timer_start_time_ = scheduler_.get_time();
   TimePoint stale_frame_end_time_ = TimePoint::min();
   std::uint64_t sent_message_count_ = 0;
-  std::size_t known_peer_count_ = 0;  ///< The servers from which a frame has arrived.
+  std::uint64_t charged_message_count_ = 0;  ///< `sent_message_count_` at the end of the last round.
+  std::size_t known_peer_count_ = 0;         ///< The servers from which a frame has arrived.
   std::size_t revocation_count_ = 0;
   RoundOptions options_;
   RoundTripMeter round_trips_;
