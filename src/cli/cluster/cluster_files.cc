@@ -13,6 +13,7 @@
 #include "common/config/first_start_marker.h"
 #include "common/config/membership_file.h"
 #include "common/net/listener.h"
+#include "common/net/local_socket.h"
 #include "common/net/random_seed.h"
 
 namespace fieldlock {
@@ -190,6 +191,7 @@ OrError<ClusterConfigs> create_cluster_configs(const std::vector<std::string>& h
     // A server with a host of its own gains nothing, and would delay the threads that carry its packets. See
     // journal/link-batching.md.
     config.uses_realtime_threads = std::ranges::count(hosts, hosts[index]) > 1;
+    config.uses_unix_sockets = is_loopback_host(hosts[index]);
     assign_identity(config, (*client_addresses)[index], authority);
     configs.servers.push_back(config);
   }

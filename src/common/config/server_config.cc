@@ -43,6 +43,8 @@ retained_log_percent = {}
 {}
 # Event loops and the journal get real-time priority on cores of their own, if the host has enough.
 realtime_threads = {}
+# Local processes reach a loopback address of this server through a Unix socket, which takes less CPU time.
+unix_sockets = {}
 # This server finds a peer slow from this round trip on, if its other peers are much faster. With 0, it finds none slow.
 slow_server_ms = {}
 
@@ -146,6 +148,7 @@ OrError<ServerConfig> read_server_config(const std::filesystem::path& path) {
   config.shard_loop_count = read_loop_count(reader, "shard_loops");
   if (reader.has_key("loop_cpus")) config.loop_cpus = read_cpu_list(reader, "loop_cpus");
   config.uses_realtime_threads = reader.read_boolean("realtime_threads", config.uses_realtime_threads);
+  config.uses_unix_sockets = reader.read_boolean("unix_sockets", config.uses_unix_sockets);
   config.slow_server_ms = reader.read_integer("slow_server_ms", 0, 10'000, config.slow_server_ms);
   // Releases up to 0.4.1 wrote this key into every file. It has no effect.
   std::ignore = reader.read_boolean("move_slow_leaders", false);
@@ -172,10 +175,11 @@ OrError<> write_server_config(const std::filesystem::path& path, const ServerCon
       config.content_retention_ms, config.cache_mib, config.row_cache_mib, config.checkpoint_mib,
       config.retained_log_percent, format_loop_count_line("session_loops", config.session_loop_count),
       format_loop_count_line("shard_loops", config.shard_loop_count), format_loop_cpus_line(config.loop_cpus),
-      config.uses_realtime_threads, config.slow_server_ms, format_toml_addresses(config.peer_addresses),
-      format_toml_string(config.cluster_id), map.server_count, map.shard_count, map.failure_tolerance,
-      map.lease_duration / 1ms, map.name_hash_seed, map.get_versions().active_version, format_racks_line(map),
-      format_store_table(config.store), format_toml_credentials(config.credentials));
+      config.uses_realtime_threads, config.uses_unix_sockets, config.slow_server_ms,
+      format_toml_addresses(config.peer_addresses), format_toml_string(config.cluster_id), map.server_count,
+      map.shard_count, map.failure_tolerance, map.lease_duration / 1ms, map.name_hash_seed,
+      map.get_versions().active_version, format_racks_line(map), format_store_table(config.store),
+      format_toml_credentials(config.credentials));
   return replace_file(path, text, private_file_mode);
 }
 

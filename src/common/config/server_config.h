@@ -35,6 +35,9 @@ struct ServerConfig {
   std::optional<std::uint32_t> shard_loop_count;
   std::vector<unsigned> loop_cpus;    ///< Ascending. If there are any, they are reserved for the event loops.
   bool uses_realtime_threads = true;  ///< See base/thread_placement.h.
+  /// See net/local_socket.h. It shortens calls on a busy local cluster by a third, but bypasses packet
+  /// filters and traffic control, so only a new local cluster has it on. See journal/local-sockets.md.
+  bool uses_unix_sockets = false;
   std::uint32_t slow_server_ms = 25;  ///< See HealthOptions::slow_round_trip.
   std::string cluster_id;             ///< Random, chosen when the cluster is created.
   ClusterMap cluster_map;  ///< As the cluster was created; read_current_map adds the later changes.

@@ -32,8 +32,8 @@ OrError<Descriptor> open_listening_socket(const Address& address) {
 
 class Listener::Acceptor final : public Watcher {
  public:
-  Acceptor(EventLoop& loop, Descriptor socket, Handler handler)
-      : loop_(loop), socket_(std::move(socket)), handler_(std::move(handler)) {
+  Acceptor(EventLoop& loop, Descriptor socket, Handler& handler)
+      : loop_(loop), socket_(std::move(socket)), handler_(handler) {
     check(loop_.add_watcher(socket_.get(), EPOLLIN, *this), "epoll accepts a listening socket");
   }
 
@@ -68,13 +68,18 @@ class Listener::Acceptor final : public Watcher {
 
   EventLoop& loop_;
   Descriptor socket_;
-  Handler handler_;
+  Handler& handler_;  ///< Valid while `socket_` is open.
   Timer resume_timer_;
 };
 
-Listener::Listener(EventLoop& loop, Descriptor socket, Handler handler)
-    : acceptor_(std::make_shared<Acceptor>(loop, std::move(socket), std::move(handler))) {}
+Listener::Listener(EventLoop& loop, ListeningSocket socket, Handler handler) : handler_(std::move(handler)) {
+  acceptors_.push_back(std::make_shared<Acceptor>(loop, std::move(socket.tcp), handler_));
+  if (socket.local.is_open())
+    acceptors_.push_back(std::make_shared<Acceptor>(loop, std::move(socket.local), handler_));
+}
 
-Listener::~Listener() { acceptor_->stop_accepting(); }
+Listener::~Listener() {
+  for (const auto& acceptor : acceptors_) acceptor->stop_accepting();
+}
 
 }  // namespace fieldlock

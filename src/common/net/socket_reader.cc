@@ -13,11 +13,19 @@ constexpr std::size_t max_small_read_bytes = std::size_t{16} << 10U;
 
 }  // namespace
 
+std::expected<std::string_view, int> receive_bytes(const Descriptor& socket, std::span<char> buffer,
+                                                   int flags) {
+  const ssize_t byte_count = recv(socket.get(), buffer.data(), buffer.size(), flags);
+  if (byte_count < 0 && errno == EAGAIN) return {};
+  if (byte_count <= 0) return std::unexpected(byte_count == 0 ? 0 : errno);
+  return std::string_view{buffer.data(), static_cast<std::size_t>(byte_count)};
+}
+
 std::expected<std::string_view, int> SocketReader::read(const Descriptor& socket, std::span<char> buffer) {
-  const ssize_t peeked_count = recv(socket.get(), buffer.data(), buffer.size(), MSG_PEEK);
-  if (peeked_count < 0 && errno == EAGAIN) return {};
-  if (peeked_count <= 0) return std::unexpected(peeked_count == 0 ? 0 : errno);
-  std::string_view input{buffer.data(), static_cast<std::size_t>(peeked_count)};
+  const auto peeked = receive_bytes(socket, buffer, MSG_PEEK);
+  if (!peeked || peeked->empty()) return peeked;
+  std::string_view input = *peeked;
+  const ssize_t peeked_count = std::ssize(input);
   if (has_retained_byte_) input.remove_prefix(1);
   // Without new input, the next read must find what made the socket readable: its end or an error.
   const bool retains_byte = !input.empty() && input.size() <= max_small_read_bytes;

@@ -8,6 +8,10 @@
 
 namespace fieldlock {
 
+/// Calls recv on a nonblocking socket. The result is like that of SocketReader::read.
+[[nodiscard]] std::expected<std::string_view, int> receive_bytes(const Descriptor& socket,
+                                                                 std::span<char> buffer, int flags = 0);
+
 /// Reads a nonblocking TCP socket without causing separate acknowledgements. Linux sends one when a read
 /// empties the receive queue after two small segments, although the reply is about to leave. So the last byte
 /// of a small read stays in the queue until the next read, and SO_RCVLOWAT hides it from epoll.

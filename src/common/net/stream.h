@@ -75,6 +75,7 @@ class Connection::Stream final : public Watcher {
   State state_ = State::connecting;
   Timer timer_;
   std::uint32_t events_ = 0;
+  bool is_tcp_ = true;
   bool has_handshake_started_ = false;
 
   std::string_view received_ciphertext_;  ///< In LoopBuffers::received.

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 
+#include "common/net/local_socket.h"
 #include "common/net/resolver.h"
 #include "common/net/stream.h"
 
@@ -55,16 +56,20 @@ void Connection::Stream::start_accepting(Descriptor socket) {
 
 void Connection::Stream::connect_socket(const OrError<SocketAddress>& address) {
   if (!address) return fail({CloseCause::network, address.error()});
-  socket_ = Descriptor{socket(address->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
-  if (!socket_.is_open() ||
-      (::connect(socket_.get(), address->get(), address->length) != 0 && errno != EINPROGRESS)) {
-    return fail({CloseCause::network, describe_errno()});
+  socket_ = connect_local_socket(*address);
+  if (!socket_.is_open()) {
+    socket_ = Descriptor{socket(address->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
+    if (!socket_.is_open() ||
+        (::connect(socket_.get(), address->get(), address->length) != 0 && errno != EINPROGRESS)) {
+      return fail({CloseCause::network, describe_errno()});
+    }
   }
   if (register_socket(EPOLLOUT | EPOLLONESHOT)) set_timeout(options_.connect_timeout, "the TCP connection");
 }
 
 bool Connection::Stream::register_socket(std::uint32_t events) {
-  configure_socket(socket_);
+  is_tcp_ = !is_local_socket(socket_);
+  if (is_tcp_) configure_socket(socket_);
   events_ = events;
   if (loop_.add_watcher(socket_.get(), events, *this)) return true;
   fail({CloseCause::network, "epoll_ctl: " + describe_errno()});

@@ -31,7 +31,8 @@ void Connection::Stream::read_input(std::uint32_t events) {
   if (events == EPOLLOUT) return;
   LoopBuffers& buffers = loop_.get_buffers();
   char* destination = &buffers.received[buffers.received_byte_count];
-  const auto input = socket_reader_.read(socket_, {destination, LoopBuffers::max_receive_bytes});
+  const std::span<char> buffer{destination, LoopBuffers::max_receive_bytes};
+  const auto input = is_tcp_ ? socket_reader_.read(socket_, buffer) : receive_bytes(socket_, buffer);
   if (!input) {
     end_error_number_ = input.error();
   } else if (!input->empty()) {
@@ -132,7 +133,7 @@ void Connection::Stream::resume_delayed_acknowledgements() {
 }
 
 void Connection::Stream::write_plaintext() {
-  resume_delayed_acknowledgements();
+  if (is_tcp_) resume_delayed_acknowledgements();
   std::string& ciphertext = loop_.get_buffers().encrypted;
   if (tls_.encrypt(plaintext_, ciphertext)) {
     const std::size_t byte_count = write_socket(ciphertext);

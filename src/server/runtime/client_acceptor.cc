@@ -23,7 +23,7 @@ ConnectionLimits read_connection_limits() {
 
 }  // namespace
 
-ClientAcceptor::ClientAcceptor(Descriptor listening_socket, ClientConnections& overflow_connections,
+ClientAcceptor::ClientAcceptor(ListeningSocket listening_socket, ClientConnections& overflow_connections,
                                std::vector<ClientConnections*> session_connections)
     : overflow_connections_(overflow_connections),
       session_connections_(std::move(session_connections)),

@@ -13,7 +13,7 @@ namespace fieldlock {
 class ClientAcceptor {
  public:
   /// It runs on the loop of `overflow_connections`, which may be among `session_connections`.
-  ClientAcceptor(Descriptor listening_socket, ClientConnections& overflow_connections,
+  ClientAcceptor(ListeningSocket listening_socket, ClientConnections& overflow_connections,
                  std::vector<ClientConnections*> session_connections);
 
  private:

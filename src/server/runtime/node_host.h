@@ -16,8 +16,8 @@
 namespace fieldlock {
 
 struct ListeningSockets {
-  Descriptor client;
-  Descriptor peer;
+  ListeningSocket client;
+  ListeningSocket peer;
   Descriptor metrics;  ///< Closed if none is configured.
 };
 

@@ -22,8 +22,8 @@ constexpr std::size_t max_queued_bytes = std::size_t{32} << 20U;
 
 }  // namespace
 
-PeerLinks::PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config, Descriptor listening_socket,
-                     FrameHandler handler, Duration idle_timeout)
+PeerLinks::PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config,
+                     ListeningSocket listening_socket, FrameHandler handler, Duration idle_timeout)
     : loop_(loop),
       tls_(std::move(tls)),
       self_(config.server),

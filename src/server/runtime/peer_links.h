@@ -24,7 +24,7 @@ class PeerLinks {
  public:
   using FrameHandler = std::function<void(ServerId, std::string_view frame)>;
 
-  PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config, Descriptor listening_socket,
+  PeerLinks(EventLoop& loop, TlsContext tls, const ServerConfig& config, ListeningSocket listening_socket,
             FrameHandler handler, Duration idle_timeout = 120s);
 
   /// Drops `frame` if `server` is unreachable or its queue is full.

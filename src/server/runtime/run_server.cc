@@ -15,6 +15,7 @@
 #include "common/config/first_start_marker.h"
 #include "common/config/membership_file.h"
 #include "common/config/server_lock.h"
+#include "common/net/local_socket.h"
 #include "server/runtime/cpu_capacity.h"
 #include "server/runtime/disk_supervisor.h"
 #include "server/runtime/metrics/metrics_service.h"
@@ -81,10 +82,18 @@ class SignalWatcher final : public Watcher {
   std::string stop_record_;
 };
 
+OrError<ListeningSocket> open_address_sockets(const Address& address, bool uses_unix_sockets) {
+  auto tcp = open_listening_socket(address);
+  if (!tcp) return std::unexpected(tcp.error());
+  auto local = uses_unix_sockets ? open_local_listening_socket(address) : Descriptor{};
+  if (!local) return std::unexpected(local.error());
+  return ListeningSocket{std::move(*tcp), std::move(*local)};
+}
+
 OrError<ListeningSockets> open_listening_sockets(const ServerConfig& config) {
-  auto client = open_listening_socket(config.client_listen_address);
+  auto client = open_address_sockets(config.client_listen_address, config.uses_unix_sockets);
   if (!client) return std::unexpected(client.error());
-  auto peer = open_listening_socket(config.peer_listen_address);
+  auto peer = open_address_sockets(config.peer_listen_address, config.uses_unix_sockets);
   if (!peer) return std::unexpected(peer.error());
   auto metrics =
       config.metrics_listen_address ? open_listening_socket(*config.metrics_listen_address) : Descriptor{};

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "common/base/thread_placement.h"
+#include "common/net/local_socket.h"
 #include "server/runtime/cpu_capacity.h"
 #include "server/runtime/log.h"
 
@@ -17,14 +18,10 @@ namespace {
 constexpr std::uint32_t max_default_session_loop_count = 8;
 constexpr std::uint32_t max_default_shard_loop_count = 8;
 
-bool is_loopback(const std::string& host) {
-  return host.starts_with("127.") || host == "::1" || host == "localhost";
-}
-
 std::uint32_t count_local_addresses(const ServerConfig& config, std::span<const Address> addresses) {
   const std::string& host = config.peer_addresses.at(std::to_underlying(config.server)).host;
   return std::ranges::count_if(addresses, [&](const Address& address) {
-    return address.host == host || (is_loopback(address.host) && is_loopback(host));
+    return address.host == host || (is_loopback_host(address.host) && is_loopback_host(host));
   });
 }
 

@@ -54,6 +54,7 @@ void ControlledCluster::write_configs(bool is_relayed, std::optional<Duration> c
     // cannot preempt a busy one.
     configs.servers[server].uses_realtime_threads = false;
     if (content_retention) configs.servers[server].content_retention_ms = *content_retention / 1ms;
+    configs.servers[server].uses_unix_sockets = false;  // Separate machines use TCP.
     std::vector<Address>& addresses = configs.servers[server].peer_addresses;
     for (std::uint32_t peer = 0; peer < get_server_count(); ++peer) {
       if (is_relayed && peer != server) addresses[peer] = relay_.add_route({server, peer}, addresses[peer]);

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "common/net/listener.h"
+#include "common/net/local_socket.h"
 #include "support/local_address.h"
 #include "unit/net/loop_fixture.h"
 
@@ -31,19 +32,24 @@ struct Endpoint {
   std::vector<std::string> frames;
   std::optional<CloseReason> close_reason;
   std::function<void()> on_frame;
+  bool is_local = false;  ///< Of an accepted connection.
 };
 
 class ConnectionTest : public LoopFixture {
  protected:
-  ConnectionTest() {
-    Descriptor socket = open_listening_socket({"127.0.0.1"}).value();
-    address = get_local_address(socket);
+  ConnectionTest() { start_listener(/*uses_unix_socket=*/false); }
+
+  void start_listener(bool uses_unix_socket) {
+    ListeningSocket socket = open_listening_socket({"127.0.0.1"}).value();
+    address = get_local_address(socket.tcp);
+    if (uses_unix_socket) socket.local = open_local_listening_socket(address).value();
     listener.emplace(loop, std::move(socket), [this](OrError<Descriptor> accepted, const SocketAddress&) {
       if (!accepted) {
         accept_error = accepted.error();
         return;
       }
       Endpoint& server = servers.emplace_back();
+      server.is_local = is_local_socket(*accepted);
       server.connection =
           Connection::accept(loop, server_tls, std::move(*accepted), server_options, server.make_callbacks());
     });
@@ -86,6 +92,31 @@ class ConnectionTest : public LoopFixture {
   std::optional<Listener> listener;
 };
 
+/// The parameter tells whether the listener has a Unix socket too.
+class TransportTest : public ConnectionTest, public testing::WithParamInterface<bool> {
+ protected:
+  TransportTest() { start_listener(GetParam()); }
+};
+INSTANTIATE_TEST_SUITE_P(Sockets, TransportTest, testing::Bool());
+
+TEST_P(TransportTest, AClientPrefersTheUnixSocket) { EXPECT_EQ(open_pair().second.is_local, GetParam()); }
+
+TEST(LocalSocket, OnlyALoopbackAddressHasOneAndOnlyOnce) {
+  EXPECT_FALSE(open_local_listening_socket({"0.0.0.0", 1}).value().is_open());
+  const Descriptor tcp = open_listening_socket({"127.0.0.1"}).value();
+  const Descriptor local = open_local_listening_socket(get_local_address(tcp)).value();
+  EXPECT_THAT(open_local_listening_socket(get_local_address(tcp)).error(), HasSubstr("already in use"));
+}
+
+TEST_F(ConnectionTest, AClientIgnoresTheUnixSocketOfAnotherUser) {
+  if (geteuid() != 0) GTEST_SKIP() << "changing the effective uid needs root";
+  ASSERT_EQ(seteuid(1234), 0);
+  const OrError<Descriptor> foreign_socket = open_local_listening_socket(address);
+  ASSERT_EQ(seteuid(0), 0);
+  ASSERT_TRUE(foreign_socket.value().is_open());
+  EXPECT_FALSE(open_pair().second.is_local);
+}
+
 TEST_F(ConnectionTest, ClosesAPeerThatSendsNoFirstFrame) {
   server_options.first_frame_timeout = 50ms;
   Endpoint& client = connect_client();
@@ -94,7 +125,7 @@ TEST_F(ConnectionTest, ClosesAPeerThatSendsNoFirstFrame) {
   EXPECT_THAT(wait_for_close(servers.back()).message, HasSubstr("the first frame timed out"));
 }
 
-TEST_F(ConnectionTest, DeliversFramesQueuedBeforeTheHandshakeToAHostName) {
+TEST_P(TransportTest, DeliversFramesQueuedBeforeTheHandshakeToAHostName) {
   address.host = "localhost";
   Endpoint& client = connect_client();
   for (const char* frame : {"first", "", "third"}) client.connection.send(frame);
@@ -103,7 +134,7 @@ TEST_F(ConnectionTest, DeliversFramesQueuedBeforeTheHandshakeToAHostName) {
   EXPECT_EQ(servers[0].connection.get_peer_name(), "admin");
 }
 
-TEST_F(ConnectionTest, DeliversMoreThanTheSocketBuffersHoldInBothDirections) {
+TEST_P(TransportTest, DeliversMoreThanTheSocketBuffersHoldInBothDirections) {
   auto [client, server] = open_pair();
   server.on_frame = [&] { server.connection.send(server.frames.back()); };
   std::vector<std::string> frames;
@@ -117,7 +148,7 @@ TEST_F(ConnectionTest, DeliversMoreThanTheSocketBuffersHoldInBothDirections) {
   EXPECT_EQ(client.connection.get_queued_byte_count(), 0U);
 }
 
-TEST_F(ConnectionTest, CloseSendsTheQueuedFramesDespiteUnreadInput) {
+TEST_P(TransportTest, CloseSendsTheQueuedFramesDespiteUnreadInput) {
   auto [client, server] = open_pair();
   const std::string large_frame(client_options.max_frame_bytes, 'x');
   client.connection.send(large_frame);
@@ -129,7 +160,7 @@ TEST_F(ConnectionTest, CloseSendsTheQueuedFramesDespiteUnreadInput) {
   EXPECT_TRUE(server.frames.empty());
 }
 
-TEST_F(ConnectionTest, ACallbackMayDestroyItsConnection) {
+TEST_P(TransportTest, ACallbackMayDestroyItsConnection) {
   auto [client, server] = open_pair();
   server.on_frame = [&] {
     server.connection.send("reply");
