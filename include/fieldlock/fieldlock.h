@@ -41,6 +41,8 @@ typedef enum fieldlock_status {
   FIELDLOCK_UNKNOWN,    ///< The mutation applies wholly or not at all. See fieldlock_take_pending.
   FIELDLOCK_LOCK_LOST,  ///< A file lock, or an explicit lock that fences this write, is gone.
   FIELDLOCK_EDEADLK,
+  FIELDLOCK_EDQUOT,
+  FIELDLOCK_EXDEV,
 } fieldlock_status;
 
 /// The bits of a `groups` parameter.
@@ -164,7 +166,31 @@ typedef struct fieldlock_new_attributes {
 #define FIELDLOCK_DEFAULT_ATTRIBUTES \
   {0644, FIELDLOCK_KEEP_ID, FIELDLOCK_KEEP_ID, FIELDLOCK_KEEP_TIME, NULL, 0}
 
-/// Runs on the calling thread, and may make calls. Returns false to end the listing.
+#define FIELDLOCK_NO_LIMIT UINT64_MAX
+#define FIELDLOCK_KEEP_LIMIT (UINT64_MAX - 1)
+
+/// quota_types.h describes the fields of these two.
+typedef struct fieldlock_quota {
+  uint64_t directory;
+  const char* path;
+  uint64_t file_limit;  ///< Or FIELDLOCK_NO_LIMIT.
+  uint64_t byte_limit;  ///< Likewise.
+  uint64_t file_count;
+  uint64_t byte_count;
+  bool is_counting;
+} fieldlock_quota;
+
+typedef struct fieldlock_usage {
+  uint32_t id;
+  bool is_group;
+  bool is_counting;
+  uint64_t file_count;
+  uint64_t byte_count;
+} fieldlock_usage;
+
+/// A visitor runs on the calling thread, and may make calls. It returns false to end the listing.
+typedef bool fieldlock_quota_visitor(void* context, const fieldlock_quota* quota);
+typedef bool fieldlock_usage_visitor(void* context, const fieldlock_usage* usage);
 typedef bool fieldlock_entry_visitor(void* context, const char* name, const fieldlock_attributes* attributes);
 
 /// Returns NULL if `status` is not an enumerator.
@@ -261,6 +287,24 @@ fieldlock_status fieldlock_list_xattr(fieldlock_client* client, fieldlock_locati
                                       fieldlock_buffer* names, const fieldlock_options* options);
 fieldlock_status fieldlock_remove_xattr(fieldlock_client* client, fieldlock_location location,
                                         const char* name, const fieldlock_options* options);
+
+/// A limit may be FIELDLOCK_NO_LIMIT or FIELDLOCK_KEEP_LIMIT.
+fieldlock_status fieldlock_set_quota(fieldlock_client* client, fieldlock_location location,
+                                     uint64_t file_limit, uint64_t byte_limit,
+                                     const fieldlock_options* options);
+fieldlock_status fieldlock_remove_quota(fieldlock_client* client, fieldlock_location location,
+                                        const fieldlock_options* options);
+/// Visits the quotas that apply to `location`, from the innermost on.
+fieldlock_status fieldlock_get_quotas(fieldlock_client* client, fieldlock_location location,
+                                      fieldlock_quota_visitor* visit, void* context,
+                                      const fieldlock_options* options);
+/// Visits the quotas of a directory and of all beneath it.
+fieldlock_status fieldlock_list_quotas(fieldlock_client* client, fieldlock_location location,
+                                       fieldlock_quota_visitor* visit, void* context,
+                                       const fieldlock_options* options);
+/// Visits the users, and then the groups.
+fieldlock_status fieldlock_get_usage(fieldlock_client* client, fieldlock_usage_visitor* visit, void* context,
+                                     const fieldlock_options* options);
 
 // These four need a cluster with a content store. file_contents.h defines their semantics.
 

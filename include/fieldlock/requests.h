@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "fieldlock/file_lock_types.h"
+#include "fieldlock/quota_types.h"
 #include "fieldlock/types.h"
 
 namespace fieldlock {
@@ -63,6 +64,15 @@ struct ListReply {
 struct LockReply {
   FencingToken token{};
   InodeId inode{};  ///< The locked inode, whatever its path names later.
+};
+struct QuotaReply {
+  std::vector<Quota> quotas;
+};
+struct UsageReply {
+  // Those with the most bytes come first.
+  std::vector<OwnerUsage> users;
+  std::vector<OwnerUsage> groups;
+  bool is_counting = false;  ///< After an upgrade or a restore: the counts lack some inodes.
 };
 struct LocateReply {
   std::uint32_t server = 0;                     ///< The inode's authority.
@@ -260,6 +270,35 @@ struct Unlock {
   /// Status::unknown the session continues to release the lock by itself.
   LockScope scope{};
 };
+/// Creates or changes the quota of a directory, and returns when the servers enforce it. Only root may. The
+/// servers continue to count a large tree after the timeout.
+struct SetQuota {
+  using Reply = EmptyReply;
+  Location location;
+  // An absent limit stays as it is. See no_quota_limit.
+  std::optional<std::uint64_t> file_limit{};
+  std::optional<std::uint64_t> byte_limit{};
+};
+/// Succeeds also if the directory has no quota. Only root may.
+struct RemoveQuota {
+  using Reply = EmptyReply;
+  Location location;
+};
+/// Returns the quotas that apply to a directory, or to the directory of a file, from the innermost on.
+struct GetQuota {
+  using Reply = QuotaReply;
+  Location location;
+};
+/// Returns the quotas of a directory and of all beneath it, sorted by path. Only root may.
+struct ListQuotas {
+  using Reply = QuotaReply;
+  Location location{"/"};
+};
+/// Returns the usage of the whole namespace by owner. Any caller but root gets only its own ids.
+struct GetUsage {
+  using Reply = UsageReply;
+  Location location{"/"};  ///< Must be the root directory.
+};
 struct Locate {
   using Reply = LocateReply;
   Location location;
@@ -284,8 +323,10 @@ struct FinishImport {
 
 using AnyRequest = std::variant<Create, Mkdir, Symlink, Stat, Access, Totals, Chmod, Chown, SetSize, SetTimes,
                                 SetXattr, GetXattr, RemoveXattr, ListXattr, Unlink, Rmdir, Readlink, Rename,
-                                Link, List, Lock, Unlock, Locate, SetAcl, FinishImport, Wait, PublishFile>;
-using AnyReply = std::variant<EmptyReply, InodeReply, StatReply, AccessReply, TotalsReply, GetXattrReply,
-                              ListXattrReply, ReadlinkReply, ListReply, LockReply, LocateReply>;
+                                Link, List, Lock, Unlock, SetQuota, RemoveQuota, GetQuota, ListQuotas,
+                                GetUsage, Locate, SetAcl, FinishImport, Wait, PublishFile>;
+using AnyReply =
+    std::variant<EmptyReply, InodeReply, StatReply, AccessReply, TotalsReply, GetXattrReply, ListXattrReply,
+                 ReadlinkReply, ListReply, LockReply, QuotaReply, UsageReply, LocateReply>;
 
 }  // namespace fieldlock

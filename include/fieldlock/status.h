@@ -33,7 +33,9 @@ enum class Status : std::uint8_t {
   unknown,           ///< No result is known. The request applies wholly or not at all, possibly later.
   lock_lost,         ///< A file lock, or an explicit lock that fences this write, is gone.
   deadlock,          ///< EDEADLK
-  last = deadlock,
+  quota_exceeded,    ///< EDQUOT
+  cross_device,      ///< EXDEV: a rename or a link crosses the boundary of a quota.
+  last = cross_device,
 };
 
 /// Returns "ok", an errno name such as "ENOENT", "retry", "unknown" or "lock_lost".

@@ -115,6 +115,7 @@ void add_operation_commands(CommandLine& command_line);
 void add_tree_commands(CommandLine& command_line);
 void add_scan_commands(CommandLine& command_line);
 void add_content_commands(CommandLine& command_line);
+void add_quota_commands(CommandLine& command_line);
 void add_import_command(CommandLine& command_line);
 void add_cluster_commands(CommandLine& command_line);
 void add_certificate_commands(CommandLine& command_line);

@@ -42,6 +42,7 @@ int main(int argument_count, char** arguments) {
     add_tree_commands(command_line);
     add_scan_commands(command_line);
     add_content_commands(command_line);
+    add_quota_commands(command_line);
     add_import_command(command_line);
     add_operation_commands(command_line);
     const int exit_code = command_line.run_command(argument_count, arguments);

@@ -20,6 +20,8 @@ std::string explain_status(Status status) {
       return "the cluster did not answer in time; nothing changed";
     case Status::unknown:
       return "the cluster did not answer in time; the change may still apply";
+    case Status::cross_device:
+      return "a directory or a hard link cannot cross the boundary of a quota; copy it instead";
     case Status::lock_lost:
       return "the explicit lock is gone; nothing changed";
     default:
@@ -98,6 +100,31 @@ std::string format_placement(const LocateReply& reply) {
   return text + fmt::format("fragment_servers: {}\n", fmt::join(reply.fragment_servers, " "));
 }
 
+std::string format_quotas(const QuotaReply& reply) {
+  if (reply.quotas.empty()) return "No quota.\n";
+  constexpr std::string_view row_format = "{:>12}  {:>12}  {:>18}  {:>18}  {}{}\n";
+  const auto format_limit = [](std::optional<std::uint64_t> limit) {
+    return limit ? fmt::to_string(*limit) : "none";
+  };
+  std::string text = fmt::format(row_format, "FILES", "FILE LIMIT", "BYTES", "BYTE LIMIT", "PATH", "");
+  for (const Quota& quota : reply.quotas) {
+    text += fmt::format(row_format, quota.file_count, format_limit(quota.file_limit), quota.byte_count,
+                        format_limit(quota.byte_limit), escape_for_terminal(quota.path),
+                        quota.is_counting ? " (still counting)" : "");
+  }
+  return text;
+}
+
+std::string format_usage(const UsageReply& reply) {
+  constexpr std::string_view row_format = "{:<5}  {:>10}  {:>12}  {:>18}\n";
+  std::string text = fmt::format(row_format, "OWNER", "ID", "FILES", "BYTES");
+  for (const OwnerUsage& user : reply.users)
+    text += fmt::format(row_format, "user", user.id, user.file_count, user.byte_count);
+  for (const OwnerUsage& group : reply.groups)
+    text += fmt::format(row_format, "group", group.id, group.file_count, group.byte_count);
+  return text + (reply.is_counting ? "The servers are still counting, after an upgrade or a restore.\n" : "");
+}
+
 std::string format_totals(const RecursiveTotals& totals) {
   return fmt::format("recursive_file_count: {}\nrecursive_subdirectory_count: {}\nrecursive_byte_count: {}\n",
                      totals.file_count, totals.subdirectory_count, totals.byte_count);
@@ -161,6 +188,8 @@ std::string format_reply(const AnyReply& reply) {
           [](const ReadlinkReply& value) { return escape_for_terminal(value.target) + '\n'; },
           [](const ListReply& value) { return format_listing(value); },
           [](const LockReply& value) { return fmt::format("token: {}\n", std::to_underlying(value.token)); },
+          [](const QuotaReply& value) { return format_quotas(value); },
+          [](const UsageReply& value) { return format_usage(value); },
           [](const LocateReply& value) { return format_placement(value); },
       },
       reply);

@@ -50,6 +50,7 @@ bool is_valid_read_result(const ReadCall& read, const ReadResult& result) {
 
 bool is_valid_result(const CallBody& call, const ResultBody& result) {
   if (std::holds_alternative<FileCall>(call)) return std::holds_alternative<FileResult>(result);
+  if (std::holds_alternative<QuotaCall>(call)) return std::holds_alternative<QuotaResult>(result);
   // The other calls of a session and their results are the leading alternatives, in the same order.
   if (call.index() != result.index()) return false;
   const auto* read = std::get_if<ReadResult>(&result);

@@ -4,6 +4,7 @@
 
 #include "client/inode_reads.h"
 #include "client/list_cursor.h"
+#include "client/quota_requests.h"
 
 namespace fieldlock::client {
 namespace {
@@ -30,6 +31,18 @@ Result<CallBody> make_call(const Totals& /*totals*/, Binding binding, const Cred
 
 Result<CallBody> make_call(const Locate& /*locate*/, Binding binding, const Credentials& /*credentials*/) {
   return LocateCall{binding.inode};
+}
+
+template <QuotaRequest Request>
+Result<CallBody> make_call(const Request& /*request*/, Binding binding, const Credentials& credentials) {
+  return make_quota_call<Request>(binding.inode, credentials);
+}
+
+template <QuotaRequest Request>
+OrStatus<AnyReply> make_reply(const Request& /*request*/, ResultBody& body) {
+  auto& result = std::get<QuotaResult>(body);
+  if (result.status != Status::ok) return std::unexpected(result.status);
+  return make_quota_reply<typename Request::Reply>(std::move(result));
 }
 
 OrStatus<AnyReply> make_reply(const List& /*list*/, ResultBody& body) {
@@ -137,7 +150,15 @@ Task<Result<AnyReply>> Reader::run(const AnyRequest& request, CallContext& call)
   if (const auto* totals = std::get_if<Totals>(&request)) return run_query(*totals, call);
   if (const auto* locate = std::get_if<Locate>(&request)) return run_query(*locate, call);
   if (const auto* wait = std::get_if<Wait>(&request)) return run_wait(*wait, call);
-  return run_inode_read(request, call);
+  return std::visit(
+      [&]<class Request>(const Request& typed) {
+        if constexpr (QuotaRequest<Request>) {
+          return run_query(typed, call);
+        } else {
+          return run_inode_read(request, call);
+        }
+      },
+      request);
 }
 
 }  // namespace fieldlock::client

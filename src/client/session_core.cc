@@ -8,6 +8,7 @@
 #include "client/content_client.h"
 #include "client/file_lock_client.h"
 #include "client/mutator.h"
+#include "client/quota_changer.h"
 #include "client/saved_session.h"
 #include "common/base/check.h"
 #include "common/base/memory_prefetch.h"
@@ -90,7 +91,9 @@ struct SessionCore::State {
   Task<> run_call(AnyRequest request, CallContext call, Callback<AnyReply> callback) {
     std::optional<client::MutationPlan> plan = client::plan_mutation(request);
     if (plan) file_locks.append_session_fences(call.lock_fences);
-    Task<Result<AnyReply>> task = plan ? mutator.run(request, *plan, call) : reader.run(request, call);
+    Task<Result<AnyReply>> task = plan                               ? mutator.run(request, *plan, call)
+                                  : client::is_quota_change(request) ? quotas.run(request, call, nullptr)
+                                                                     : reader.run(request, call);
     Result<AnyReply> result = co_await task;
     calls.release_names(call);
     describe_error(result, call);
@@ -133,9 +136,15 @@ struct SessionCore::State {
   }
 
   Task<> run_resend(std::shared_ptr<PendingMutation> pending, CallContext call, Callback<AnyReply> callback) {
-    client::MutationPlan plan = *client::plan_mutation(pending->request);
+    std::optional<client::MutationPlan> plan = client::plan_mutation(pending->request);
     pending->is_being_resent = true;
-    Result<AnyReply> result = co_await mutator.run(pending->request, plan, call, pending);
+    Result<AnyReply> result;
+    // No task may keep `pending` until the callback.
+    if (plan) {
+      result = co_await mutator.run(pending->request, *plan, call, pending);
+    } else {
+      result = co_await quotas.run(pending->request, call, pending);
+    }
     pending->is_being_resent = false;
     calls.release_names(call);
     describe_error(result, call);
@@ -175,6 +184,7 @@ struct SessionCore::State {
   client::CallTable calls;
   client::Reader reader;
   client::Mutator mutator;
+  client::QuotaChanger quotas{context, calls, reader};
   client::FileLockClient file_locks{context, calls};
   client::ContentClient contents{context, calls, std::bind_front(&State::start_inode_mutation, this),
                                  std::bind_front(&State::describe_failure, this)};

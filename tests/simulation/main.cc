@@ -124,11 +124,15 @@ int run_command(int argument_count, char** arguments) {
                "Expire and evict stored results within seconds");
   app.add_flag("--mixed-images", simulation.has_mixed_images,
                "Roll journals, stores and memberships back separately");
-  const std::map<std::string, Variant> variants{
-      {"second-process", Variant::second_process}, {"stopped-servers", Variant::stopped_servers},
-      {"idle-period", Variant::idle_period},       {"single-user", Variant::single_user},
-      {"altered-calls", Variant::altered_calls},   {"acls", Variant::acls},
-      {"publications", Variant::publications},     {"gray-failures", Variant::gray_failures}};
+  const std::map<std::string, Variant> variants{{"second-process", Variant::second_process},
+                                                {"stopped-servers", Variant::stopped_servers},
+                                                {"idle-period", Variant::idle_period},
+                                                {"single-user", Variant::single_user},
+                                                {"altered-calls", Variant::altered_calls},
+                                                {"acls", Variant::acls},
+                                                {"quotas", Variant::quotas},
+                                                {"publications", Variant::publications},
+                                                {"gray-failures", Variant::gray_failures}};
   std::string variant_name;
   app.add_option("--variant", variant_name, "Add a kind of fault or client")->check(CLI::IsMember(variants));
   CLI11_PARSE(app, argument_count, arguments);

@@ -42,6 +42,11 @@ void RequestGenerator::add_factory(std::uint32_t weight, Factory factory) {
   factories_.push_back(std::move(factory));
 }
 
+void RequestGenerator::add_required_factory(std::uint32_t weight, Factory factory) {
+  weights_.push_back(weight);
+  factories_.push_back(std::move(factory));
+}
+
 void RequestGenerator::add_name_factories() {
   add_factory(16, [this] { return Create{draw_file_path(), draw_mode()}; });
   add_factory(
@@ -105,10 +110,6 @@ void RequestGenerator::add_read_factories() {
 
 void RequestGenerator::add_acl_factories() {
   root_percent_ = 30;
-  const auto add_required_factory = [this](std::uint32_t weight, Factory factory) {
-    weights_.push_back(weight);
-    factories_.push_back(std::move(factory));
-  };
   add_required_factory(5, [this] { return SetAcl{draw_inode(), draw_acl()}; });
   add_required_factory(6, [this] { return SetAcl{draw_directory(), draw_acl()}; });
   add_required_factory(4, [this] { return SetAcl{draw_directory(), draw_acl(), AclKind::default_acl}; });
@@ -118,8 +119,7 @@ void RequestGenerator::add_acl_factories() {
 }
 
 void RequestGenerator::add_publish_factory() {
-  weights_.push_back(20);
-  factories_.emplace_back([this] {
+  add_required_factory(20, [this] {
     using Id = std::optional<std::uint32_t>;
     PublishFile publish{.location = random_.draw_percent(40) ? draw_existing_file() : draw_file_path(),
                         .bytes = std::string(random_.pick({0U, 0U, 100U, 300U}), 'p'),
@@ -131,6 +131,22 @@ void RequestGenerator::add_publish_factory() {
     if (random_.draw_percent(20)) publish.mtime_ns = static_cast<std::int64_t>(++value_count_);
     return publish;
   });
+}
+
+void RequestGenerator::add_quota_factories() {
+  has_quotas_ = true;
+  add_required_factory(8, [this] { return SetSize{draw_existing_file(), random_.draw_below(200)}; });
+  add_required_factory(4, [this] { return GetQuota{random_.pick_from(quota_directories_)}; });
+  add_required_factory(1, [] { return ListQuotas{}; });
+  const std::uint32_t change_weight = random_.pick({0U, 1U, 2U});
+  add_required_factory(change_weight, [this] { return draw_quota(random_.pick_from(quota_directories_)); });
+  add_required_factory(change_weight / 2,
+                       [this] { return RemoveQuota{random_.pick_from(quota_directories_)}; });
+}
+
+SetQuota RequestGenerator::draw_quota(Location location) {
+  return {std::move(location), random_.pick<std::uint64_t>({4, 8, 16, 30, no_quota_limit}),
+          random_.pick<std::uint64_t>({150, 400, 1000, no_quota_limit})};
 }
 
 Acl RequestGenerator::draw_acl() {
@@ -147,13 +163,18 @@ Acl RequestGenerator::draw_acl() {
 
 std::vector<AnyRequest> RequestGenerator::make_setup_requests(std::uint32_t server_count) {
   const std::uint32_t fragment_count = random_.pick({0U, 0U, 4U, 8U});
-  return {Chmod{"/", 0777},
-          Mkdir{"/a", 0777},
-          Mkdir{"/a/b", 0777},
-          Mkdir{"/c", 0777},
-          Mkdir{"/hot", 0777, fragment_count, std::min(fragment_count, server_count)},
-          Create{"/a/b/f", 0666},
-          Create{"/c/f", 0666}};
+  std::vector<AnyRequest> requests{
+      Chmod{"/", 0777},
+      Mkdir{"/a", 0777},
+      Mkdir{"/a/b", 0777},
+      Mkdir{"/c", 0777},
+      Mkdir{"/hot", 0777, fragment_count, std::min(fragment_count, server_count)},
+      Create{"/a/b/f", 0666},
+      Create{"/c/f", 0666}};
+  for (const char* path : {"/hot", "/a/b", "/a", "/"}) {
+    if (has_quotas_ && random_.draw_percent(60)) requests.emplace_back(draw_quota(path));
+  }
+  return requests;
 }
 
 Credentials RequestGenerator::draw_credentials() {
@@ -211,6 +232,8 @@ void RequestGenerator::learn(const HistoryRecord& record) {
   if (!record.result) return;
   if (const auto* created = std::get_if<InodeReply>(&*record.result)) {
     add_path(std::holds_alternative<Mkdir>(request) ? directories_ : files_, path);
+    if (std::holds_alternative<Mkdir>(request) && quota_directories_.size() < max_handle_count)
+      quota_directories_.push_back(created->inode);
     if (handles_.size() < max_handle_count) handles_.emplace_back();
     (handles_.back() == InodeId{} ? handles_.back() : random_.pick_from(handles_)) = created->inode;
   } else if (const auto* link = std::get_if<Link>(&request)) {

@@ -18,6 +18,8 @@ class RequestGenerator {
   void add_acl_factories();
   /// Adds PublishFile, which needs a content store.
   void add_publish_factory();
+  /// Adds requests on quotas to those of draw_request and make_setup_requests.
+  void add_quota_factories();
 
   /// Returns the requests that build the initial tree, to be sent in order by root.
   [[nodiscard]] std::vector<AnyRequest> make_setup_requests(std::uint32_t server_count);
@@ -46,6 +48,7 @@ class RequestGenerator {
   void add_inode_factories();
   void add_read_factories();
   void add_factory(std::uint32_t weight, Factory factory);
+  void add_required_factory(std::uint32_t weight, Factory factory);
 
   std::string draw_directory();
   std::string draw_subdirectory_path();
@@ -55,6 +58,7 @@ class RequestGenerator {
   Groups draw_groups(Groups allowed);
   std::uint32_t draw_mode();
   Acl draw_acl();
+  SetQuota draw_quota(Location location);
   std::string draw_xattr_name();
   SetXattr draw_set_xattr(Location location);
 
@@ -69,6 +73,9 @@ class RequestGenerator {
   std::vector<std::string> files_;
   std::vector<std::string> watched_paths_;
   std::vector<InodeId> handles_;
+  bool has_quotas_ = false;
+  /// The history checker needs to know the directory of each change of a quota, so those use handles.
+  std::vector<InodeId> quota_directories_{root_inode};
 };
 
 }  // namespace fieldlock::simulation

@@ -68,6 +68,7 @@ class Simulation {
       workload_->add_handle_workers(clients_.at(single_user_index));
     if (options.variant == Variant::acls) workload_->add_acl_requests();
     if (options.variant == Variant::publications) workload_->add_publish_requests();
+    if (options.variant == Variant::quotas) workload_->add_quota_requests();
     if (options.has_small_result_limits)
       workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
     // Lock calls keep sessions busy, which hides the faults of idle ones. So most seeds have none.

@@ -19,6 +19,7 @@ enum class Variant : std::uint8_t {
   altered_calls,    ///< A client repeats the others' calls with one byte changed. Only the audit is checked.
   acls,             ///< The clients also set ACLs and default ACLs, and create with a umask.
   publications,     ///< The clients also publish files with bytes, into a content store that has faults.
+  quotas,           ///< Directories have small quotas, which the clients also change, read and remove.
   gray_failures,    ///< Slow servers, reads and links, and planned restarts. The retained log is on disk.
 };
 

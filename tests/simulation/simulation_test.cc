@@ -47,6 +47,8 @@ TEST(Simulation, PromisesHoldUnderFaults) {
   const CampaignResult result = run_seeds(1, 400);
   expect_no_failure(result);
   for (std::size_t index = 0; index < history::check_count; ++index) {
+    // Only Variant::quotas has quotas.
+    if (index == std::to_underlying(history::Check::quota)) continue;
     EXPECT_GT(result.report.checks.at(index).case_count, 0)
         << get_check_name(static_cast<history::Check>(index));
   }

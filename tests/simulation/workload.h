@@ -20,9 +20,10 @@ class Workload {
   /// Before `start`. `reader` polls inodes by handle, while the first client denies and allows the search of
   /// their ancestors.
   void add_handle_workers(ClientProcess& reader);
-  /// Before `start`.
+  // All before `start`.
   void add_acl_requests() { generator_.add_acl_factories(); }
   void add_publish_requests() { generator_.add_publish_factory(); }
+  void add_quota_requests() { generator_.add_quota_factories(); }
   /// Builds the initial tree, and then starts the workers.
   void start();
   /// Without a predicate, every call that reports an expired result is a failure.

@@ -26,7 +26,8 @@ constexpr Outcome get_outcome(Status status) {
 
 /// Returns whether `status` reports that the service is unavailable, which is a failure but no wrong answer.
 constexpr bool is_service_failure(Status status) {
-  return status == Status::retry || status == Status::unknown || status == Status::no_space;
+  return status == Status::retry || status == Status::unknown || status == Status::no_space ||
+         status == Status::quota_exceeded;
 }
 
 /// Counts checks and violations. Thread-safe.

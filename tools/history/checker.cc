@@ -58,8 +58,9 @@ Report run_sweeps(const std::vector<Call>& calls, const CheckOptions& options, b
 
 std::string_view get_check_name(Check check) {
   constexpr std::array<std::string_view, check_count> names{
-      "name",  "field_group", "path",    "permission",        "cache_hit",        "atomic_rename", "resend",
-      "retry", "unknown",     "listing", "direct_statistics", "recursive_totals", "fencing",       "audit"};
+      "name",    "field_group", "path",    "permission", "cache_hit",         "atomic_rename",
+      "resend",  "retry",       "unknown", "listing",    "direct_statistics", "recursive_totals",
+      "fencing", "quota",       "audit"};
   return names.at(std::to_underlying(check));
 }
 

@@ -29,6 +29,7 @@ enum class Check : std::uint8_t {
   direct_statistics,  ///< Counts and bytes are within the bounds that concurrent changes allow.
   recursive_totals,   ///< Totals of a quiet subtree are exact.
   fencing,            ///< Explicit locks exclude, and their tokens increase.
+  quota,              ///< No usage exceeds its limit, and each EDQUOT has a cause.
   audit,              ///< The final listings agree with link counts, statistics and totals.
   last = audit,
 };

@@ -181,6 +181,12 @@ std::optional<InodeId> resolve_directory(Execution& execution, const Location& l
   return is_directory ? inode : std::nullopt;
 }
 
+void administer_quotas(Execution& execution, const Location& location) {
+  if (execution.require(is_root(execution.get_credentials()), Status::not_permitted) &&
+      resolve_directory(execution, location))
+    execution.succeed();
+}
+
 struct SubtreeBounds {
   std::array<Range, statistic_count> sums{};
   bool is_quiet = true;
@@ -320,6 +326,26 @@ void execute(Execution& execution, const Readlink& request) {
       execution.get_model().get_inode(*inode).link_target == get_reply(execution, request).target) {
     execution.succeed();
   }
+}
+
+void execute(Execution& execution, const SetQuota& request) {
+  administer_quotas(execution, request.location);
+}
+
+void execute(Execution& execution, const RemoveQuota& request) {
+  administer_quotas(execution, request.location);
+}
+
+void execute(Execution& execution, const ListQuotas& request) {
+  administer_quotas(execution, request.location);
+}
+
+void execute(Execution& execution, const GetQuota& request) {
+  if (resolve_inode(execution, request.location, true)) execution.succeed();
+}
+
+void execute(Execution& execution, const GetUsage& request) {
+  if (resolve_directory(execution, request.location)) execution.succeed();
 }
 
 void execute(Execution& execution, const Locate& request) {

@@ -36,6 +36,13 @@ void execute(Execution& execution, const Wait& request);
 void execute(Execution& execution, const List& request);
 void execute(Execution& execution, const Totals& request);
 
+// QuotaChecker checks the rest of these.
+void execute(Execution& execution, const SetQuota& request);
+void execute(Execution& execution, const RemoveQuota& request);
+void execute(Execution& execution, const GetQuota& request);
+void execute(Execution& execution, const ListQuotas& request);
+void execute(Execution& execution, const GetUsage& request);
+
 /// Larger files are untracked, so that sums of sizes cannot overflow.
 inline constexpr std::uint64_t max_tracked_size_bytes = std::uint64_t{1} << 44U;
 

@@ -9,7 +9,10 @@
 namespace fieldlock::history {
 namespace {
 
-bool is_refusal(Status status) { return status == Status::retry || status == Status::lock_lost; }
+bool is_refusal(Status status) {
+  return status == Status::retry || status == Status::lock_lost || status == Status::quota_exceeded ||
+         status == Status::cross_device;
+}
 
 /// Returns whether the semantics covers `status`. Other errors concern arguments or limits, and change
 /// nothing.
@@ -64,6 +67,7 @@ void Sweep::run() {
     } else {
       now_ = ends.top().first;
       end_call(ends.top().second);
+      check_quotas(ends.top().second);
       ends.pop();
     }
     run_queues();
@@ -107,6 +111,28 @@ void Sweep::start_call(CallIndex index) {
   if (!call.is_mutation() || !call.may_have_applied()) return;
   open_mutations_.emplace(index, OpenMutation{Effects{model_, index, call}, call.start});
   announce_queue_.push_back(index);
+  announce_to_quotas(index);
+}
+
+void Sweep::announce_to_quotas(CallIndex index) {
+  const Call& call = calls_[index];
+  if (std::holds_alternative<Mkdir>(*call.request)) quotas_.add_directory(get_created_inode(call, index));
+  if (std::holds_alternative<Link>(*call.request)) quotas_.add_link(call);
+  if (!std::holds_alternative<SetQuota>(*call.request) && !std::holds_alternative<RemoveQuota>(*call.request))
+    return;
+  const Location& location =
+      std::visit([](const auto& request) -> const Location& { return request.location; }, *call.request);
+  quotas_.add_change(call, location.path.empty()
+                               ? model_.find_inode(location.base).value_or(InodeId{})
+                               : evaluate(model_, make_input(index, false), limits_).find_subject());
+}
+
+void Sweep::check_quotas(CallIndex index) {
+  const Call& call = calls_[index];
+  if (call.status == Status::quota_exceeded) return quotas_.check_refusal(call, evaluate_as_success(index));
+  if (call.status != Status::ok) return;
+  if (call.is_mutation()) return quotas_.check_limits(call);
+  if (const auto* reply = std::get_if<QuotaReply>(call.reply)) quotas_.check_reply(call, *reply);
 }
 
 void Sweep::end_call(CallIndex index) {
@@ -180,10 +206,14 @@ void Sweep::learn_from_stat(const Call& call, InodeId subject) {
   }
 }
 
-void Sweep::attribute_refused_writes(CallIndex index) {
+Evaluation Sweep::evaluate_as_success(CallIndex index) {
   ExecutionInput input = make_input(index, true);
   input.merges_walks = true;
-  for (const Trace& trace : evaluate(model_, input, limits_).explanations) {
+  return evaluate(model_, input, limits_);
+}
+
+void Sweep::attribute_refused_writes(CallIndex index) {
+  for (const Trace& trace : evaluate_as_success(index).explanations) {
     for (const Write& write : trace.writes) write.destination->attribution = {Check::retry};
   }
 }

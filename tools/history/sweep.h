@@ -4,6 +4,7 @@
 #include <map>
 
 #include "history/effects.h"
+#include "history/quota_checker.h"
 
 namespace fieldlock::history {
 
@@ -58,7 +59,11 @@ class Sweep {
   void end_read(CallIndex index);
   /// Returns the pages that `call` continues with `cursor`.
   Traversal take_traversal(const Call& call, std::string_view cursor);
+  /// Returns the executions in which the refused call `index` would have succeeded.
+  [[nodiscard]] Evaluation evaluate_as_success(CallIndex index);
   void attribute_refused_writes(CallIndex index);
+  void announce_to_quotas(CallIndex index);
+  void check_quotas(CallIndex index);
 
   void announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation);
   /// Announces what an uncommitted mutation does if it has applied since its last revision, or applies now.
@@ -88,6 +93,7 @@ class Sweep {
   SearchLimits limits_;
   Report& report_;
   Model model_;
+  QuotaChecker quotas_{model_, report_};
   Time now_ = min_time;
   bool is_stopped_ = false;
   std::vector<InodeId> subjects_;

@@ -16,10 +16,10 @@
 namespace fieldlock {
 
 /// The rows of the tree. Locks, transactions and the results of requests belong to the cluster's clients.
-inline constexpr std::array backup_row_kinds{RowKind::entry,  RowKind::inode,        RowKind::link,
-                                             RowKind::xattrs, RowKind::directory,    RowKind::part,
-                                             RowKind::layout, RowKind::identity,     RowKind::chunk,
-                                             RowKind::object, RowKind::pending_work, RowKind::collection};
+inline constexpr std::array backup_row_kinds{
+    RowKind::entry,        RowKind::inode,      RowKind::link,     RowKind::xattrs, RowKind::directory,
+    RowKind::part,         RowKind::layout,     RowKind::identity, RowKind::chunk,  RowKind::object,
+    RowKind::pending_work, RowKind::collection, RowKind::usage};
 
 struct BackupHeader {
   std::uint64_t row_format_version = 0;  ///< The store_format_version of the rows.

@@ -6,6 +6,7 @@
 
 #include "client/errors.h"
 #include "server/namespace/state/row_batch.h"
+#include "server/namespace/usage_rows.h"
 
 namespace fieldlock {
 namespace {
@@ -202,6 +203,20 @@ Task<OrError<>> Cut::resolve_transactions() {
   }
   notes_.committed_transactions = evidence.list_committed();
   is_resolved_ = true;
+  co_return co_await send_notes();
+}
+
+Task<OrError<>> Cut::mark_counted_usage() {
+  notes_.counted_inode_ends.assign(get_shard_count(), {});
+  const OrError<> result = co_await read_rows(RowKind::usage, [&](ShardId shard, const KeyValue& row) {
+    const UsageRowKind kind = parse_usage_row_kind(row.key);
+    if (kind == UsageRowKind::counted_end)
+      notes_.counted_inode_ends[std::to_underlying(shard)] = decode<InodeId>(row.value).value_or(InodeId{});
+    const auto quota = kind == UsageRowKind::definition ? decode<QuotaDefinition>(row.value) : std::nullopt;
+    if (quota && quota->state != QuotaState::removed) notes_.quotas.push_back(*quota);
+  });
+  if (!result) co_return result;
+  std::ranges::sort(notes_.quotas, {}, &QuotaDefinition::id);
   co_return co_await send_notes();
 }
 

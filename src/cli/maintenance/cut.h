@@ -22,6 +22,8 @@ class Cut {
   Task<OrError<>> resolve_transactions();
   /// Tells the servers which totals are still on their way. Follows resolve_transactions.
   Task<OrError<>> mark_unreported_parts();
+  /// Tells the images which quotas exist, and which inodes the usage by owner includes.
+  Task<OrError<>> mark_counted_usage();
 
   [[nodiscard]] MaintenanceSession& get_session() const { return session_; }
   [[nodiscard]] CutId get_id() const { return id_; }

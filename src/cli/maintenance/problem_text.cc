@@ -88,6 +88,17 @@ class ImbalanceText {
                             counted_, describe_object(), stored_);
       case EquationKind::object_work:
         return describe_presence("wrong_work_index", describe_object(), "the index of pending work");
+      case EquationKind::owner_usage:
+        return describe_usage(
+            "wrong_owner_usage",
+            fmt::format("on shard {}, uid {} with gid {} owns", detail_, balance_.key.second_detail >> 32U,
+                        static_cast<std::uint32_t>(balance_.key.second_detail)));
+      case EquationKind::quota_usage:
+        return describe_usage("wrong_quota_usage", "the directories of the quota hold");
+      case EquationKind::quota_tags:
+        return make_problem("wrong_quota_tags",
+                            "the quota has {} subdirectories, but counts the contents of {}", counted_,
+                            stored_);
       case EquationKind::malformed_row:
         return make_problem("malformed_row", "on shard {}, {} is undecodable or misplaced", detail_,
                             *find_row_name(balance_.key.second_detail));
@@ -122,6 +133,11 @@ class ImbalanceText {
                                              std::string_view stored_text) const {
     return make_problem(kind, "{} {}, but {} {}", counted_text, format_counts(balance_.counted), stored_text,
                         format_counts(balance_.stored));
+  }
+
+  [[nodiscard]] ScrubProblem describe_usage(std::string_view kind, std::string_view counted_text) const {
+    return make_problem(kind, "{} {} files and {} bytes, but the usage says {} and {}", counted_text,
+                        counted_, balance_.counted.bytes.get(), stored_, balance_.stored.bytes.get());
   }
 
   [[nodiscard]] ScrubProblem describe_presence(std::string_view kind, std::string_view subject,

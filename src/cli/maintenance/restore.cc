@@ -77,7 +77,7 @@ class Restorer {
     if (result) {
       result = co_await load_blocks(
           backup_.find_blocks({RowKind::entry, RowKind::inode, RowKind::link, RowKind::xattrs, RowKind::chunk,
-                               RowKind::object, RowKind::pending_work, RowKind::collection}));
+                               RowKind::object, RowKind::pending_work, RowKind::collection, RowKind::usage}));
     }
     if (result) {
       for (const BlockLocation& block : backup_.find_blocks({RowKind::part}))
@@ -89,6 +89,7 @@ class Restorer {
       result = co_await load_blocks(std::move(blocks));
     }
     ShardRows rows = make_allocators();
+    translator_.add_usage_rows(rows);
     rows.add_row(get_home_shard(root_inode), make_identity_key(), identity_);
     rows.add_row(get_home_shard(root_inode), make_backup_time_key(), backup_.get_summary().header.time_ns);
     if (!lineage_.empty())

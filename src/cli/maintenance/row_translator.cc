@@ -4,6 +4,7 @@
 
 #include "server/namespace/collection_rows.h"
 #include "server/namespace/extent_rows.h"
+#include "server/namespace/usage_rows.h"
 #include "server/totals/directory_sums.h"
 
 namespace fieldlock {
@@ -27,6 +28,7 @@ InodeId RowTranslator::map_inode(InodeId inode) const {
 bool RowTranslator::translate_row(ShardId shard, const KeyValue& row, ShardRows& output) {
   const auto kind = static_cast<RowKind>(row.key.front());
   if (kind == RowKind::collection) return translate_collection_row(shard, row, output);
+  if (kind == RowKind::usage) return collect_usage_row(row);
   if (kind == RowKind::chunk || kind == RowKind::object || kind == RowKind::pending_work) {
     output.rows[shard].push_back(row);
     return true;
@@ -83,6 +85,31 @@ bool RowTranslator::translate_collection_row(ShardId shard, const KeyValue& row,
   }
 }
 
+bool RowTranslator::collect_usage_row(const KeyValue& row) {
+  const UsageRowKind kind = parse_usage_row_kind(row.key);
+  if (kind == UsageRowKind::definition)
+    return consume_row<QuotaDefinition>(row.value,
+                                        [&](const QuotaDefinition& quota) { quotas_.push_back(quota); });
+  if (kind != UsageRowKind::quota) return true;
+  const std::optional<QuotaId> id = decode<QuotaId>(get_usage_row_id(row.key));
+  return id && consume_row<Usage>(row.value, [&](const Usage& usage) { quota_usages_[*id] += usage; });
+}
+
+void RowTranslator::add_usage_rows(ShardRows& output) const {
+  for (std::uint32_t shard = 0; shard < shard_count_; ++shard)
+    output.add_row(static_cast<ShardId>(shard), make_key(UsageRowKind::counted_end), InodeId{});
+  for (QuotaDefinition quota : quotas_) {
+    if (quota.state == QuotaState::removed) continue;
+    quota.directory = map_inode(quota.directory);
+    output.add_row(quota_manager_shard, make_key(UsageRowKind::definition, quota.id), quota);
+    const auto usage = quota_usages_.find(quota.id);
+    for (std::uint32_t shard = 0; shard < shard_count_; ++shard) {
+      output.add_row(static_cast<ShardId>(shard), make_key(UsageRowKind::quota, quota.id),
+                     shard == 0 && usage != quota_usages_.end() ? usage->second : Usage{});
+    }
+  }
+}
+
 void RowTranslator::translate_layout(InodeId directory, Layout layout, ShardRows& output) {
   for (Fragment& fragment : layout.fragments) {
     fragment.shard = map_shard(fragment.shard);
@@ -116,6 +143,7 @@ std::map<ShardId, PartRow> RowTranslator::merge_parts(InodeId directory, const D
   for (std::size_t index = 0; index < parts.size(); ++index) {
     const PartRow& part = parts[index];
     PartRow& sum = merged[map_shard(row.contributors[index].shard)];
+    if (!part.quotas.empty()) sum.quotas = part.quotas;
     sum.contribution.version += part.contribution.version;
     sum.contribution.direct.add(part.contribution.direct);
     sum.contribution.nested.add(part.contribution.nested);

@@ -9,6 +9,7 @@
 #include "common/base/codec.h"
 #include "common/protocol/cluster_map.h"
 #include "common/protocol/collection_calls.h"
+#include "common/protocol/quota_messages.h"
 #include "server/namespace/rows.h"
 #include "server/storage/store.h"
 
@@ -39,6 +40,9 @@ class RowTranslator {
   void translate_directory(InodeId directory, DirectoryRow row, const std::vector<PartRow>& parts,
                            ShardRows& output) const;
 
+  /// Follows all other rows. The restored shards count the usage by owner themselves.
+  void add_usage_rows(ShardRows& output) const;
+
  private:
   struct CountedFragment {
     Fragment fragment;
@@ -52,6 +56,7 @@ class RowTranslator {
   [[nodiscard]] InodeId map_inode(InodeId inode) const;
 
   [[nodiscard]] bool translate_collection_row(ShardId shard, const KeyValue& row, ShardRows& output);
+  [[nodiscard]] bool collect_usage_row(const KeyValue& row);
   void translate_entry(ShardId shard, std::string_view key, EntryRow entry, ShardRows& output);
   void translate_layout(InodeId directory, Layout layout, ShardRows& output);
   /// Returns one part for each shard, with the sums of the counters and without times.
@@ -62,6 +67,8 @@ class RowTranslator {
   std::uint64_t name_hash_seed_;
   BackupId backup_;
   std::map<ShardId, std::uint64_t> pin_clocks_;  ///< Each is one step beyond the cut.
+  std::vector<QuotaDefinition> quotas_;
+  std::map<QuotaId, Usage> quota_usages_;  ///< The sums over all shards.
   /// Only the directories with several fragments, whose names may change shards.
   absl::flat_hash_map<InodeId, std::vector<CountedFragment>> split_directories_;
 };

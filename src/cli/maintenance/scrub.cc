@@ -45,6 +45,7 @@ class Scrubber {
     if (result) result = co_await cut_.mark_unreported_parts();
     // An entry has a name and an inode. Every replica reads them, and the leader twice.
     session_.limit_row_rate(2 * (1 + cut_.get_replicas(ShardId{}).size()));
+    if (result) result = co_await cut_.mark_counted_usage();
     if (result) {
       result = co_await session_.run_tasks(3 * cut_.get_shard_count(), session_.get_concurrency(),
                                            std::bind_front(&Scrubber::run_first_pass_task, this));

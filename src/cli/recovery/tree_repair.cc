@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "server/namespace/step_applier.h"
+#include "server/namespace/usage_rows.h"
 #include "server/totals/directory_sums.h"
 
 namespace fieldlock {
@@ -42,6 +43,7 @@ class TreeRepairer {
     for (const ShardId shard : copies_.list_shards()) write_files(shard);
     report_dropped_names();
     write_directories();
+    write_quotas();
     return result_;
   }
 
@@ -296,6 +298,18 @@ class TreeRepairer {
     for (const auto& [inode, directory] : directories_) order.emplace_back(directory.depth, inode);
     std::ranges::sort(order, std::greater{});
     for (const InodeId inode : order | std::views::values) write_directory(inode, directories_.at(inode));
+  }
+
+  /// No part has a tag, so the restored cluster counts each quota anew.
+  void write_quotas() {
+    if (std::ranges::count(copies_.list_shards(), quota_manager_shard) == 0) return;
+    scan_rows(copies_.get_rows(quota_manager_shard), RowKind::usage,
+              [&](std::string_view key, std::string_view value) {
+                if (parse_usage_row_kind(key) != UsageRowKind::definition) return;
+                auto quota = decode_row<QuotaDefinition>(value);
+                if (std::exchange(quota.state, QuotaState::counting) != QuotaState::removed)
+                  output_.put_row(quota_manager_shard, key, quota);
+              });
   }
 
   const SurvivingCopies& copies_;

@@ -11,7 +11,7 @@
 namespace fieldlock::c_api {
 namespace {
 
-static_assert(FIELDLOCK_EDEADLK == std::to_underlying(Status::last));
+static_assert(FIELDLOCK_EXDEV == std::to_underlying(Status::last));
 
 /// Not a thread_local object, because exit() destroys those before it runs the program's atexit handlers.
 Error& get_latest_error() {
@@ -25,7 +25,7 @@ Error& get_latest_error() {
   return *static_cast<Error*>(pthread_getspecific(key));
 }
 
-bool is_enumerator(fieldlock_status status) { return status <= FIELDLOCK_EDEADLK; }
+bool is_enumerator(fieldlock_status status) { return status <= FIELDLOCK_EXDEV; }
 
 std::uint64_t get_reply_value(const AnyReply& reply) {
   if (const auto* created = std::get_if<InodeReply>(&reply)) return std::to_underlying(created->inode);

@@ -42,7 +42,8 @@ SessionCoreOptions make_core_options(Cluster::Runtime& runtime, client::IoThread
 bool is_read_request(const AnyRequest& request) {
   return std::visit(
       []<class Request>(const Request& /*request*/) {
-        return OneOf<Request, Stat, Access, Totals, GetXattr, ListXattr, Readlink, List, Locate, Wait>;
+        return OneOf<Request, Stat, Access, Totals, GetXattr, ListXattr, Readlink, List, GetQuota, ListQuotas,
+                     GetUsage, Locate, Wait>;
       },
       request);
 }

@@ -40,6 +40,8 @@ constexpr auto status_rows = std::to_array<StatusRow>({
     {"unknown", ETIMEDOUT},
     {"lock_lost", ENOLCK},
     {"EDEADLK", EDEADLK},
+    {"EDQUOT", EDQUOT},
+    {"EXDEV", EXDEV},
 });
 static_assert(status_rows.size() == std::to_underlying(Status::last) + 1);
 

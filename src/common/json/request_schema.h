@@ -124,6 +124,18 @@ inline constexpr auto schema<Lock> =
 template <>
 inline constexpr auto schema<Unlock> = Schema{"unlock", Effect::mutation, allow("groups", &Unlock::groups)};
 template <>
+inline constexpr auto schema<SetQuota> =
+    Schema{"set_quota", Effect::mutation, allow("file_limit", &SetQuota::file_limit),
+           allow("byte_limit", &SetQuota::byte_limit)};
+template <>
+inline constexpr auto schema<RemoveQuota> = Schema{"remove_quota", Effect::mutation};
+template <>
+inline constexpr auto schema<GetQuota> = Schema{"get_quota", Effect::read};
+template <>
+inline constexpr auto schema<ListQuotas> = Schema{"list_quotas", Effect::read};
+template <>
+inline constexpr auto schema<GetUsage> = Schema{"get_usage", Effect::read};
+template <>
 inline constexpr auto schema<Locate> = Schema{"locate", Effect::read};
 template <>
 inline constexpr auto schema<Wait> = Schema{"wait", Effect::read, allow("follow", &Wait::follow)};

@@ -79,6 +79,27 @@ void describe_reply(Members& members, ReplyType& reply) {
     members.map_optional("cursor", reply.cursor);
   } else if constexpr (std::same_as<Reply, LockReply>) {
     members.map("token", reply.token);
+  } else if constexpr (std::same_as<Reply, QuotaReply>) {
+    members.map_objects("quotas", reply.quotas, [](Members& quota_members, auto& quota) {
+      quota_members.map("path", quota.path);
+      quota_members.map("inode", quota.directory);
+      quota_members.map("file_count", quota.file_count);
+      quota_members.map_optional("file_limit", quota.file_limit);
+      quota_members.map("byte_count", quota.byte_count);
+      quota_members.map_optional("byte_limit", quota.byte_limit);
+      quota_members.map("is_counting", quota.is_counting);
+    });
+  } else if constexpr (std::same_as<Reply, UsageReply>) {
+    const auto map_owners = [&](std::string_view key, std::string_view id_key, auto& owners) {
+      members.map_objects(key, owners, [&](Members& owner_members, auto& owner) {
+        owner_members.map(id_key, owner.id);
+        owner_members.map("file_count", owner.file_count);
+        owner_members.map("byte_count", owner.byte_count);
+      });
+    };
+    map_owners("users", "uid", reply.users);
+    map_owners("groups", "gid", reply.groups);
+    members.map("is_counting", reply.is_counting);
   } else if constexpr (std::same_as<Reply, LocateReply>) {
     members.map("server", reply.server);
     members.map_optional("fragment_servers", reply.fragment_servers);

@@ -47,6 +47,7 @@ AddressedInodes list_addressed_inodes(const CallBody& body) {
                                [](const ReadCall& call) { return AddressedInodes{call.target.inode}; },
                                [](const ListCall& call) { return AddressedInodes{call.directory}; },
                                [](const TotalsCall& call) { return AddressedInodes{call.directory}; },
+                               [](const QuotaCall& call) { return AddressedInodes{call.inode}; },
                                [](const LocateCall& call) { return AddressedInodes{call.inode}; },
                                [](const auto& /*call*/) { return AddressedInodes{}; }},
                     body);

@@ -19,6 +19,7 @@
 #include "common/protocol/inspection_calls.h"
 #include "common/protocol/membership.h"
 #include "common/protocol/mutation.h"
+#include "common/protocol/quota_calls.h"
 #include "common/protocol/reads.h"
 
 namespace fieldlock {
@@ -193,10 +194,10 @@ struct MaintenanceResult {
 
 using CallBody = std::variant<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall, StatusCall,
                               DeclareLostCall, ChangeMembershipCall, InspectCall, MaintenanceCall,
-                              IdentityCall, FileCall, DemoteCall>;
+                              IdentityCall, FileCall, DemoteCall, QuotaCall>;
 using ResultBody =
     std::variant<ReadResult, MutationResult, ListPage, TotalsResult, LocateResult, FileLockResult,
-                 StatusResult, InspectResult, MaintenanceResult, IdentityResult, FileResult>;
+                 StatusResult, InspectResult, MaintenanceResult, IdentityResult, FileResult, QuotaResult>;
 
 /// Proves that a server has given a handle to the holder of a certificate. docs/design/handles.md has the
 /// rules.

@@ -13,6 +13,7 @@
 #include "common/protocol/gather_messages.h"
 #include "common/protocol/identity_call.h"
 #include "common/protocol/mutation.h"
+#include "common/protocol/quota_messages.h"
 #include "common/protocol/result_messages.h"
 #include "common/protocol/rollup_messages.h"
 #include "common/protocol/shard_reads.h"
@@ -86,7 +87,7 @@ using ShardRequestBody =
                  TotalsReport, ContributionRead, ShardAttributes, CancelRequest, RollupNotice, RollupRequest,
                  ReleaseNameRequest, ResultLookupRequest, ResultReleaseRequest, IdentityCall, FileLockCall,
                  ResolveRequest, DelegatedRename, ValidateRequest, ContributionChangesRead, FileCall,
-                 CollectionCall, HandleKeyRead, ShardWatch>;
+                 CollectionCall, ShardQuotaCall, HandleKeyRead, ShardWatch>;
 
 /// The authority may drop such a request at any wait, because nothing but its reply depends on it.
 template <class Request>
@@ -121,7 +122,7 @@ using ShardReplyBody =
                  ShardLayoutResult, Completion, Facts, PrepareResult, Decision, ReportOutcome,
                  ContributionReply, ShardAttributesResult, ResultLookupReply, RollupResult, IdentityResult,
                  FileLockResult, DelegationResult, ReadDropped, ContributionChanges, FileResult,
-                 CollectionResult, HandleKey, MutationWithRead>;
+                 CollectionResult, ShardQuotaResult, HandleKey, MutationWithRead>;
 
 /// Only the authority of exactly `term` executes it, so a delayed copy cannot reach a later authority.
 struct ShardRequest {

@@ -13,6 +13,7 @@
 #include "common/protocol/layout.h"
 #include "common/protocol/mutation.h"
 #include "common/protocol/totals.h"
+#include "common/protocol/usage.h"
 
 namespace fieldlock {
 
@@ -156,6 +157,34 @@ struct MtimeVersionQuery {
   auto operator<=>(const MtimeVersionQuery&) const = default;
 };
 
+/// The quotas that the shard's part of `directory` counts in.
+struct QuotasQuery {
+  using Fact = QuotaIds;
+  InodeId directory{};
+  auto operator<=>(const QuotasQuery&) const = default;
+};
+
+/// The shard's share of the count, modulo 2^64.
+struct SubdirectoryCountQuery {
+  using Fact = std::uint64_t;
+  InodeId directory{};
+  auto operator<=>(const SubdirectoryCountQuery&) const = default;
+};
+
+/// What a regular file brings to a directory with `quotas`, by a new link or by a move between quotas.
+struct FileEntryQuery {
+  struct Fact {
+    /// The file would have links in different quotas, so a removal could move its bytes into one.
+    bool is_refused = false;
+    std::uint64_t byte_count = 0;
+    bool operator==(const Fact&) const = default;
+  };
+  InodeId inode{};
+  QuotaIds quotas;  ///< Unused for a move.
+  bool is_move = false;
+  auto operator<=>(const FileEntryQuery&) const = default;
+};
+
 /// Whether the client still holds `group` under `token`.
 struct FenceQuery {
   using Fact = bool;
@@ -181,11 +210,13 @@ struct DelegationQuery {
   auto operator<=>(const DelegationQuery&) const = default;
 };
 
-using Query = std::variant<NameQuery, OwnershipQuery, LinkTargetQuery, LastLinkQuery, ParentQuery,
-                           LayoutQuery, ContributorsQuery, HasPartQuery, PartRemovalQuery, MtimeVersionQuery,
-                           FenceQuery, DelegationQuery, LockFenceQuery, OldestLinkQuery, UnchangedInodeQuery>;
+using Query = std::variant<NameQuery, OwnershipQuery, QuotasQuery, SubdirectoryCountQuery, FileEntryQuery,
+                           LinkTargetQuery, LastLinkQuery, ParentQuery, LayoutQuery, ContributorsQuery,
+                           HasPartQuery, PartRemovalQuery, MtimeVersionQuery, FenceQuery, DelegationQuery,
+                           LockFenceQuery, OldestLinkQuery, UnchangedInodeQuery>;
 using AnyFact = std::variant<bool, std::uint64_t, InodeId, Layout, std::vector<ShardId>, NameQuery::Fact,
-                             OwnershipQuery::Fact, LinkTargetQuery::Fact, PartRemovalQuery::Fact>;
+                             OwnershipQuery::Fact, LinkTargetQuery::Fact, PartRemovalQuery::Fact, QuotaIds,
+                             FileEntryQuery::Fact>;
 
 /// Binds a name, in place of any earlier binding.
 struct PutEntryStep {
@@ -285,9 +316,22 @@ struct RecordResultStep {
   bool operator==(const RecordResultStep&) const = default;
 };
 
-using Step =
-    std::variant<PutEntryStep, EraseEntryStep, CreateDirectoryStep, MoveDirectoryStep, EraseDirectoryStep,
-                 AddLinkStep, MoveLinkStep, RemoveLinkStep, ExtendPartStep, ErasePartStep, AddContributorStep,
-                 SetLayoutStep, InstallResultsStep, AddResultSourcesStep, RecordResultStep>;
+/// Lets the shard's part of a directory count in `quotas` too. It creates the part unless that exists.
+struct TagPartStep {
+  InodeId directory{};
+  QuotaIds quotas;
+  bool operator==(const TagPartStep&) const = default;
+};
+/// Adds to the shard's share of a quota's usage. The amounts in one transaction add up to zero.
+struct ShiftUsageStep {
+  QuotaId quota{};
+  Usage amount;
+  bool operator==(const ShiftUsageStep&) const = default;
+};
+
+using Step = std::variant<PutEntryStep, EraseEntryStep, CreateDirectoryStep, MoveDirectoryStep,
+                          EraseDirectoryStep, AddLinkStep, MoveLinkStep, RemoveLinkStep, ExtendPartStep,
+                          ErasePartStep, AddContributorStep, SetLayoutStep, InstallResultsStep,
+                          AddResultSourcesStep, RecordResultStep, TagPartStep, ShiftUsageStep>;
 
 }  // namespace fieldlock

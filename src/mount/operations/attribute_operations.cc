@@ -8,6 +8,7 @@
 #include "common/protocol/permissions.h"
 #include "mount/caller/caller_state.h"
 #include "mount/operations/file_system.h"
+#include "mount/operations/quota_usage.h"
 #include "mount/store_path/store_path.h"
 
 namespace fieldlock::mount {
@@ -93,8 +94,13 @@ void handle_access(const Request& request, fuse_ino_t inode, int mask) {
   request.reply_ok();
 }
 
-void handle_statfs(const Request& request, fuse_ino_t /*inode*/) {
+void handle_statfs(const Request& request, fuse_ino_t inode) {
   struct statvfs usage = request.file_system.contents->read_usage();
+  CallOptions options = request.get_caller_options();
+  // Programs that examine all mounts must not wait out an outage.
+  options.timeout = std::min<std::chrono::milliseconds>(options.timeout, 2s);
+  if (const Result<QuotaReply> reply = request.try_call_cluster(GetQuota{InodeId{inode}}, options))
+    apply_quotas(usage, reply->quotas);
   usage.f_namemax = max_name_bytes;
   fuse_reply_statfs(request.handle, &usage);
 }

@@ -8,6 +8,7 @@
 #include "common/base/codec.h"
 #include "server/maintenance/image_queries.h"
 #include "server/namespace/extent_rows.h"
+#include "server/namespace/usage_rows.h"
 
 namespace fieldlock {
 namespace {
@@ -26,6 +27,46 @@ Counts sum_contribution(const Contribution& contribution) {
   Counts sum = contribution.direct;
   sum.add(contribution.nested);
   return sum;
+}
+
+using SummandVisitor = absl::FunctionRef<void(const Summand&)>;
+
+void add_owner_usage(const ImageContext& context, InodeId inode, EquationSide side, Owner owner,
+                     const Usage& usage, SummandVisitor visit) {
+  const std::vector<InodeId>& ends = context.notes.counted_inode_ends;
+  if (get_detail(context.shard) >= ends.size() || inode >= ends[get_detail(context.shard)]) return;
+  visit({{{},
+          EquationKind::owner_usage,
+          get_detail(context.shard),
+          (std::uint64_t{owner.uid} << 32U) | owner.gid},
+         side,
+         {.file_count = usage.file_count, .bytes = usage.bytes}});
+}
+
+const QuotaDefinition* find_quota(const ImageContext& context, QuotaId id) {
+  const auto quota = std::ranges::lower_bound(context.notes.quotas, id, {}, &QuotaDefinition::id);
+  return quota != context.notes.quotas.end() && quota->id == id ? &*quota : nullptr;
+}
+
+void add_quota_usage(const QuotaDefinition& quota, EquationSide side, const Usage& usage,
+                     SummandVisitor visit) {
+  visit({{quota.directory, EquationKind::quota_usage, get_detail(quota.id)},
+         side,
+         {.file_count = usage.file_count, .bytes = usage.bytes}});
+}
+
+void extract_usage_row(std::string_view key, std::string_view value, const ImageContext& context,
+                       SummandVisitor visit) {
+  const UsageRowKind kind = parse_usage_row_kind(key);
+  if (kind != UsageRowKind::owner && kind != UsageRowKind::quota) return;
+  const Usage usage = decode<Usage>(value).value_or(Usage{});
+  if (kind == UsageRowKind::owner) {
+    add_owner_usage(context, {}, stored, decode<Owner>(get_usage_row_id(key)).value_or(Owner{}), usage,
+                    visit);
+  } else if (const auto* quota =
+                 find_quota(context, decode<QuotaId>(get_usage_row_id(key)).value_or(QuotaId{}))) {
+    add_quota_usage(*quota, stored, usage, visit);
+  }
 }
 
 /// Produces the summands of one row, whose key starts with `inode`.
@@ -99,6 +140,8 @@ class SummandExtractor {
   }
 
   void add_summands(const InodeRow& row) const {
+    const InodeUsage usage = InodeUsage::make(row);
+    add_owner_usage(context_, inode_, counted, usage.owner, usage.get_amount(), visit_);
     const InodeId parent = row.link.parent;
     const bool is_nameless = row.link.link_count == 0 && !row.map_state.empty();
     if (inode_ != root_inode && !is_nameless) {
@@ -127,7 +170,20 @@ class SummandExtractor {
     visit_({{inode_, EquationKind::xattr_count}, counted, make_count(xattrs.size())});
   }
 
+  void add_tag(const QuotaDefinition& quota, const PartRow& part) const {
+    add_quota_usage(quota, counted, Usage::make(part.contribution.direct), visit_);
+    if (quota.state != QuotaState::enforced) return;
+    const EquationKey key{quota.directory, EquationKind::quota_tags, get_detail(quota.id)};
+    visit_({key, counted, {.file_count = part.contribution.direct.subdirectory_count}});
+    // The home's part of a removed directory has no fragment.
+    if (context_.shard == get_home_shard(inode_) && inode_ != quota.directory && !part.fragments.empty())
+      visit_({key, stored});
+  }
+
   void add_summands(const PartRow& part) const {
+    for (const QuotaId id : part.quotas) {
+      if (const QuotaDefinition* quota = find_quota(context_, id)) add_tag(*quota, part);
+    }
     const ShardId shard = context_.shard;
     visit_({{inode_, EquationKind::direct_totals}, stored, part.contribution.direct});
     visit_({{inode_, EquationKind::nested_totals}, stored, part.contribution.nested});
@@ -215,6 +271,8 @@ void for_each_summand(std::string_view key, std::string_view value, const ImageC
       return SummandExtractor{key, context, visit}.extract<ChunkRow>(value);
     case RowKind::object:
       return SummandExtractor{key, context, visit}.extract<ObjectRow>(value);
+    case RowKind::usage:
+      return extract_usage_row(key, value, context, visit);
     case RowKind::pending_work:
       if (key.size() < 2 || !is_object_work(parse_work_kind(key))) return;
       return visit(

@@ -40,7 +40,10 @@ enum class EquationKind : std::uint8_t {
   /// shard, hash of an ObjectId: the lengths of the extents that name it; the object's live bytes. For a
   /// pack, the key's inode is zero.
   live_bytes,
-  object_work,    ///< shard, hash of the row's key: an object's pending work; the row for that
+  owner_usage,  ///< shard, uid and gid: the inodes and their sizes; the shard's row. The key's inode is zero.
+  quota_usage,  ///< quota: the counters of its tagged parts; the shards' rows
+  quota_tags,   ///< quota: the subdirectories of its tagged parts; the tagged directories beneath its own
+  object_work,  ///< shard, hash of the row's key: an object's pending work; the row for that
   malformed_row,  ///< shard, row kind: a row that is undecodable or under a wrong key; nothing
   last = malformed_row,
 };

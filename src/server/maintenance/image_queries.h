@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/protocol/quota_messages.h"
 #include "server/maintenance/equations.h"
 #include "server/maintenance/row_block.h"
 #include "server/maintenance/tree_queries.h"
@@ -15,10 +16,12 @@
 
 namespace fieldlock {
 
-/// What one shard's image must know about the others. Both lists are sorted.
+/// What one shard's image must know about the others. The lists are sorted.
 struct CutNotes {
   std::vector<TransactionId> committed_transactions;
   std::vector<PartId> unreported_parts;
+  std::vector<QuotaDefinition> quotas;      ///< Without removed ones.
+  std::vector<InodeId> counted_inode_ends;  ///< By shard. See UsageRowKind::counted_end.
 };
 
 /// The first `max_row_count` rows with begin <= key < end. A page's next_key is absent if no row follows.

@@ -84,6 +84,11 @@ std::vector<SharedBytes> resolve_transactions(const PairSource& rows, const Imag
                        .state = state,
                        .locks = locks,
                        .on_part_changed = [](const PartChange& /*change*/) {}};
+  const RowRange usage_range = RowRange::for_kind(RowKind::usage);
+  rows.scan(usage_range.begin, usage_range.end, [&](std::string_view key, std::string_view value) {
+    space.usage.restore_row(key, value);
+    return true;
+  });
   // Transactions that are prepared together hold compatible locks, so any order is valid.
   const RowRange range = RowRange::for_kind(RowKind::prepared);
   rows.scan(range.begin, range.end, [&](std::string_view key, std::string_view value) {

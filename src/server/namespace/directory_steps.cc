@@ -20,8 +20,8 @@ bool merge_last_fragment(PartRow& part, int merge_count) {
 }  // namespace
 
 void StepApplier::operator()(const CreateDirectoryStep& step) const {
-  workspace_.insert(make_key(RowKind::inode, step.directory),
-                    make_inode(FileType::directory, step.name.inode, step.ownership, time_ns_));
+  workspace_.insert_inode(step.directory,
+                          make_inode(FileType::directory, step.name.inode, step.ownership, time_ns_));
   DirectoryRow row{.name = step.name.name, .mtime_ns = time_ns_, .atime_ns = time_ns_, .ctime_ns = time_ns_};
   for (const Fragment& fragment : step.layout.fragments) {
     if (row.find_contributor(fragment.shard) == nullptr) row.contributors.push_back({fragment.shard});
@@ -70,6 +70,21 @@ void StepApplier::operator()(const ExtendPartStep& step) const {
 }
 
 void StepApplier::operator()(const ErasePartStep& step) const { workspace_.erase_part(step.directory); }
+
+void StepApplier::operator()(const TagPartStep& step) const {
+  // The ExtendPartStep of a new contributor holds no lock on its part, so it may still be prepared.
+  (*this)(ExtendPartStep{step.directory});
+  std::optional<PartRow> part = workspace_.read_part(step.directory);
+  if (!part) return;
+  QuotaIds quotas = workspace_.read_quotas(step.directory);
+  for (const QuotaId quota : step.quotas) {
+    const auto position = std::ranges::lower_bound(quotas, quota);
+    if (position != quotas.end() && *position == quota) continue;
+    quotas.insert(position, quota);
+    workspace_.add_quota_usage({&quota, 1}, Usage::make(part->contribution.direct));
+  }
+  if (std::exchange(part->quotas, quotas) != quotas) workspace_.put_part(step.directory, *part);
+}
 
 void StepApplier::operator()(const AddContributorStep& step) const {
   std::optional<DirectoryRow> row = workspace_.read_directory(step.directory);

@@ -46,6 +46,7 @@ void StepApplier::change_entry(InodeId directory, std::string_view name, const E
   part.contribution.mtime_version = part.contribution.version + 1;
   const PartRow::OwnedFragment changed_fragment = *fragment;
   const Counts new_counts = part.contribution.direct;
+  workspace_.add_quota_usage(part.quotas, Usage::make(new_counts) - Usage::make(old_counts));
   workspace_.put_changed_part(directory, std::move(part), changed_fragment);
   PartChange& change = workspace_.get_last_part_change();
   change.direct = new_counts;

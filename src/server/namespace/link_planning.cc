@@ -15,6 +15,10 @@ void MutationPlanner::change_size(LocalInode& inode, std::uint64_t size) {
   // A prepared change of a link may be acknowledged already, and `link.parent` is then outdated.
   planner_.lock(LockKey::for_group(inode.id, Groups::link), LockMode::shared);
   if (inode.row.link.link_count == 0) return;
+  if (size > old_size) {
+    charge_quotas(planner_.get_workspace().read_quotas(inode.row.link.parent), planner_.get_shard(),
+                  Usage::make(0, size - old_size));
+  }
   add_bytes(planner_.get_workspace(), inode.row.link.parent, inode.id,
             static_cast<std::int64_t>(size) - static_cast<std::int64_t>(old_size));
 }
@@ -33,6 +37,7 @@ void MutationPlanner::register_contributor(const NameSlot& slot, const EntryRow&
   planner_.lock(LockKey::for_group(directory, Groups::dirstat), LockMode::update);
   planner_.add_step(home, AddContributorStep{directory, contributor});
   planner_.add_step(contributor, ExtendPartStep{directory});
+  inherit_quotas(slot, directory, contributor);
 }
 
 Status MutationPlanner::remove_link(const EntryRow& entry) {

@@ -79,7 +79,7 @@ void remove_generations(Workspace& workspace, InodeId inode, const ContentState&
 }
 
 void erase_inode(Workspace& workspace, InodeId inode, const InodeRow& row) {
-  workspace.erase(make_key(RowKind::inode, inode));
+  workspace.erase_inode_row(inode);
   if (row.xattr.xattr_count != 0) workspace.erase(make_key(RowKind::xattrs, inode));
   if (row.has_explicit_locks) workspace.erase(make_key(RowKind::explicit_locks, inode));
   if (!row.may_have_contents()) return;
@@ -93,6 +93,7 @@ void add_bytes(Workspace& workspace, InodeId directory, InodeId inode, std::int6
   std::optional<PartRow> part = workspace.read_part(directory);
   if (!part) return;
   part->contribution.direct.bytes.add(byte_count);
+  workspace.add_quota_usage(part->quotas, Usage::make(0, byte_count));
   workspace.put_changed_part(directory, std::move(*part));
   workspace.get_last_part_change().direct.bytes.add(byte_count);
   workspace.get_last_part_change().inodes = {inode};

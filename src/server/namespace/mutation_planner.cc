@@ -36,6 +36,7 @@ std::optional<MutationResult> MutationPlanner::plan() {
   if (status == Status::ok && is_unconditional_) return result_;
   if (lost_fence_ != nullptr) status = Status::lock_lost;
   if (status == Status::ok) status = check_lock_fences();
+  if (status == Status::ok) status = check_quotas();
   if (status == Status::ok && is_growth(mutation_.operation) &&
       planner_.get_workspace().get_namespace().state.is_out_of_space())
     status = Status::no_space;
@@ -185,6 +186,7 @@ void lock_name_for_write(Planner& planner, const NameSlot& slot) {
 
 void MutationPlanner::put_entry(const NameSlot& slot, EntryRow entry, bool is_counted) {
   lock_name_for_write(planner_, slot);
+  if (is_counted && !slot.entry) charge_new_name(slot);
   planner_.add_step(slot.shard, PutEntryStep{slot.target->inode, slot.target->name, entry, is_counted,
                                              slot.entry.has_value()});
 }

@@ -15,6 +15,7 @@ struct NameSlot {
   ShardId shard{};
   std::optional<EntryRow> entry;
   OwnershipGroup directory_ownership;
+  mutable std::optional<QuotaIds> quotas;  ///< Of the directory, once a plan has read them.
 };
 
 /// An inode of the coordinator's shard.
@@ -90,7 +91,24 @@ class MutationPlanner {
   /// Locks the statistics and every part of `directory` exclusively, and returns the contributing shards.
   [[nodiscard]] std::vector<ShardId> stop_fragments(InodeId directory);
 
+  // put_entry and change_size charge quotas by themselves.
+
+  /// Charges the bytes that a new link brings into the quotas of `slot`, or refuses the link.
+  [[nodiscard]] Status charge_link(const NameSlot& slot, const EntryRow& entry);
+  /// The same for a rename. It precedes the put_entry of `destination`.
+  [[nodiscard]] Status charge_move(const NameSlot& source, const EntryRow& moved,
+                                   const NameSlot& destination);
+  /// Gives the new part of `directory` on `shard` the quotas of `slot`.
+  void inherit_quotas(const NameSlot& slot, InodeId directory, ShardId shard);
+  /// Fails if the transaction has found that the charges so far exceed a limit.
+  [[nodiscard]] Status check_quotas();
+
  private:
+  [[nodiscard]] const QuotaIds& read_quotas(const NameSlot& slot);
+  /// `shard` is the one whose steps count `amount`.
+  void charge_quotas(const QuotaIds& quotas, ShardId shard, const Usage& amount);
+  void charge_new_name(const NameSlot& slot);
+  [[nodiscard]] Status charge_file_entry(const FileEntryQuery& query, const QuotaIds& entered_quotas);
   [[nodiscard]] Status check_lock_fences();
   [[nodiscard]] OwnershipQuery::Fact read_directory_ownership(InodeId directory);
   [[nodiscard]] Status remove_directory(InodeId directory);
@@ -99,6 +117,7 @@ class MutationPlanner {
   const Mutation& mutation_;
   const StagedPublication* staged_publication_;
   MutationResult result_;
+  QuotaIds quota_guess_;
   bool is_unconditional_ = false;
   bool is_on_wrong_shard_ = false;
   const Fence* lost_fence_ = nullptr;

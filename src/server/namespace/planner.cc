@@ -37,7 +37,15 @@ void Planner::add_step(ShardId shard, Step step) {
   }
 }
 
+void Planner::add_quota_charge(QuotaId quota, const Usage& amount) {
+  auto* charge = std::ranges::find(quota_charges_, quota, &QuotaAmount::quota);
+  if (charge == quota_charges_.end()) return quota_charges_.push_back({quota, amount});
+  charge->amount += amount;
+  if (charge->amount == Usage{}) quota_charges_.erase(charge);
+}
+
 void Planner::discard_changes() {
+  quota_charges_.clear();
   workspace_.discard_changes();
   local_steps_.clear();
   for (auto& [shard, work] : remote_work_) work.steps.clear();

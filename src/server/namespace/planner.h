@@ -46,6 +46,9 @@ class PlanInputs {  // NOLINT(cppcoreguidelines-special-member-functions)
   /// value.
   virtual void require_exact_ownership() = 0;
 
+  /// Returns whether the transaction has found that `charges` exceed the limit of a quota.
+  [[nodiscard]] virtual bool is_refused(const QuotaCharges& /*charges*/) const { return false; }
+
   /// Returns the same fresh number at every call.
   [[nodiscard]] virtual std::uint64_t get_allocated_number() = 0;
   /// Returns how often the transaction had to give up locks.
@@ -94,6 +97,9 @@ class Planner {
   }
 
   void add_step(ShardId shard, Step step);
+  /// The transaction takes the sums of these from the shard's allowances. No sum may end up negative.
+  void add_quota_charge(QuotaId quota, const Usage& amount);
+  [[nodiscard]] const QuotaCharges& get_quota_charges() const { return quota_charges_; }
   /// Drops all steps and writes, and keeps the locks and facts, which justify an error.
   void discard_changes();
   /// Applies the steps of this shard to the workspace. All locks must be held and all facts valid.
@@ -108,6 +114,7 @@ class Planner {
   /// Returns the locks in the global order.
   [[nodiscard]] const Locks& get_locks() const { return locks_; }
   [[nodiscard]] Locks get_locks(ShardId shard) const;
+  [[nodiscard]] bool has_remote_work() const { return !remote_work_.empty(); }
   /// Has an element for each other shard that the plan involves.
   [[nodiscard]] absl::btree_map<ShardId, RemoteWork>& get_remote_work() { return remote_work_; }
 
@@ -120,6 +127,7 @@ class Planner {
   Locks locks_;
   absl::btree_map<ShardId, RemoteWork> remote_work_;
   absl::InlinedVector<Step, 2> local_steps_;
+  QuotaCharges quota_charges_;
 };
 
 }  // namespace fieldlock

@@ -89,6 +89,19 @@ std::uint64_t QueryEvaluator::operator()(const MtimeVersionQuery& query) const {
   return workspace_.read_part(query.directory).value_or(PartRow{}).contribution.mtime_version;
 }
 
+std::uint64_t QueryEvaluator::operator()(const SubdirectoryCountQuery& query) const {
+  return workspace_.read_part(query.directory).value_or(PartRow{}).contribution.direct.subdirectory_count;
+}
+
+FileEntryQuery::Fact QueryEvaluator::operator()(const FileEntryQuery& query) const {
+  if (!workspace_.get_namespace().usage.has_quotas()) return {};
+  const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
+  if (!row || row->type != FileType::file) return {};
+  if (query.is_move) return {row->link.link_count > 1, row->size.size};
+  if (row->link.link_count == 0) return {.byte_count = query.quotas.empty() ? 0 : row->size.size};
+  return {.is_refused = workspace_.read_quotas(row->link.parent) != query.quotas};
+}
+
 bool QueryEvaluator::operator()(const FenceQuery& query) const {
   const std::optional<InodeRow> row = workspace_.read_inode(query.inode);
   // Without the inode, the write fails for that reason.

@@ -30,6 +30,9 @@ class QueryEvaluator {
   bool operator()(const HasPartQuery& query) const;
   PartRemovalQuery::Fact operator()(const PartRemovalQuery& query) const;
   std::uint64_t operator()(const MtimeVersionQuery& query) const;
+  QuotaIds operator()(const QuotasQuery& query) const { return workspace_.read_quotas(query.directory); }
+  std::uint64_t operator()(const SubdirectoryCountQuery& query) const;
+  FileEntryQuery::Fact operator()(const FileEntryQuery& query) const;
   bool operator()(const FenceQuery& query) const;
   bool operator()(const LockFenceQuery& query) const;
   bool operator()(const DelegationQuery& query) const;

@@ -46,12 +46,13 @@ enum class RowKind : std::uint8_t {
   restore = 'm',          ///< RestoreMarker; present while a restore loads the shard
   absent_names = 'n',     ///< directory: nothing; present while absent names of it may be granted
   prepared = 'p',         ///< transaction: PreparedRow
+  usage = 'q',            ///< See UsageRowKind.
   result = 'r',           ///< client, slot: sequence, ResultRow; client: SequenceSet, epoch
   handle_key = 's',       ///< HandleKey; only on the root's shard. No backup has it.
   result_sources = 't',   ///< directory: std::vector<ResultSource>
   unreported = 'u',       ///< directory: nothing; present while PartRow::is_unreported
 };
-inline constexpr std::string_view recovered_row_kinds = "abcdefghklmnprstu";
+inline constexpr std::string_view recovered_row_kinds = "abcdefghklmnpqrstu";
 
 struct InodeRow {
   /// A SizeGroup without its ContentSummary.
@@ -123,11 +124,15 @@ struct PartRow {
     HashRange range;
     std::uint64_t entry_count = 0;
   };
+  /// Rows of format version 4 end before `quotas`.
+  static constexpr bool has_optional_last_field = true;
+
   std::vector<OwnedFragment> fragments;
   Contribution contribution;
   /// On the home shard, the directory's entry lacks its latest totals; elsewhere, the home lacks
   /// `contribution`.
   bool is_unreported = false;
+  QuotaIds quotas;  ///< The tags: `contribution.direct` counts in these, unless they are removed.
 
   [[nodiscard]] OwnedFragment* find_fragment(std::uint64_t name_hash);
 };

@@ -16,9 +16,11 @@
 #include "server/namespace/name_watches.h"
 #include "server/namespace/placement_options.h"
 #include "server/namespace/prepared_results.h"
+#include "server/namespace/quota_allowances.h"
 #include "server/namespace/result_sources.h"
 #include "server/namespace/state/decoded_row_cache.h"
 #include "server/namespace/state/shard_state.h"
+#include "server/namespace/usage_ledger.h"
 
 namespace fieldlock {
 
@@ -120,6 +122,8 @@ struct ShardNamespace {
   ResultTable results{state, result_options};
   ResultSources result_sources{shard, state, results, result_options};
   NumberAllocator numbers{state};
+  UsageLedger usage{state};
+  QuotaAllowances allowances;
   MoveSuspensions move_suspensions;
   NameWatches name_watches;
   /// By client and sequence.

@@ -29,6 +29,10 @@ class StepApplier {
   void operator()(const EraseDirectoryStep& step) const;
   void operator()(const ExtendPartStep& step) const;
   void operator()(const ErasePartStep& step) const;
+  void operator()(const TagPartStep& step) const;
+  void operator()(const ShiftUsageStep& step) const {
+    workspace_.add_quota_usage({&step.quota, 1}, step.amount);
+  }
   void operator()(const AddContributorStep& step) const;
   void operator()(const SetLayoutStep& step) const;
   void operator()(const AddResultSourcesStep& step) const;

@@ -4,6 +4,42 @@
 
 namespace fieldlock {
 
+std::optional<InodeRow> Workspace::read_inode(InodeId inode) {
+  std::optional<InodeRow> row = read<InodeRow>(make_key(RowKind::inode, inode));
+  latest_inode_ = inode;
+  latest_inode_usage_ = row ? InodeUsage::make(*row) : InodeUsage{};
+  return row;
+}
+
+void Workspace::change_inode_usage(InodeId inode, const InodeUsage& usage) {
+  if (inode != latest_inode_) std::ignore = read_inode(inode);
+  const InodeUsage old_usage = std::exchange(latest_inode_usage_, usage);
+  if (usage == old_usage) return;
+  InodeUsage difference{old_usage.owner, -old_usage.file_count, -old_usage.byte_count};
+  if (old_usage.file_count != 0 && old_usage.owner != usage.owner)
+    owner_changes_.push_back({inode, std::exchange(difference, {})});
+  difference = {usage.owner, difference.file_count + usage.file_count,
+                difference.byte_count + usage.byte_count};
+  if (difference != InodeUsage{}) owner_changes_.push_back({inode, difference});
+}
+
+void Workspace::put_inode(InodeId inode, const InodeRow& row) {
+  change_inode_usage(inode, InodeUsage::make(row));
+  put(make_key(RowKind::inode, inode), row);
+}
+
+void Workspace::insert_inode(InodeId inode, const InodeRow& row) {
+  latest_inode_ = inode;
+  latest_inode_usage_ = {};
+  change_inode_usage(inode, InodeUsage::make(row));
+  insert(make_key(RowKind::inode, inode), row);
+}
+
+void Workspace::erase_inode_row(InodeId inode) {
+  change_inode_usage(inode, {});
+  erase(make_key(RowKind::inode, inode));
+}
+
 std::optional<PartRow> Workspace::read_part(InodeId directory) {
   const RowValue bytes = read_bytes(make_key(RowKind::part, directory));
   if (!bytes) return std::nullopt;
@@ -35,11 +71,28 @@ void Workspace::record_uncounted_link(InodeId directory, InodeId inode) {
 }
 
 void Workspace::erase_part(InodeId directory) {
-  const std::optional<PartRow> part = read_part(directory);
+  std::optional<PartRow> part = read_part(directory);
   if (!part) return;
   space_->name_watches.notify_directory(directory);
+  // The step that takes these bytes out of their quotas is only prepared here. A later report erases the
+  // part.
+  if (const ByteCount bytes = part->contribution.direct.bytes;
+      !part->quotas.empty() && bytes != ByteCount{}) {
+    part->fragments.clear();
+    part->contribution = {.version = part->contribution.version, .direct = {.bytes = bytes}};
+    return put_changed_part(directory, std::move(*part));
+  }
   erase(make_key(RowKind::part, directory));
   if (part->is_unreported) erase(make_key(RowKind::unreported, directory));
+}
+
+QuotaIds Workspace::read_quotas(InodeId directory) {
+  if (!space_->usage.has_quotas()) return {};
+  const RowValue bytes = read_untracked_bytes(make_key(RowKind::part, directory));
+  if (!bytes) return {};
+  QuotaIds quotas = space_->latest_part.decode_bytes(*bytes).quotas;
+  std::erase_if(quotas, [this](QuotaId quota) { return !space_->usage.has_quota(quota); });
+  return quotas;
 }
 
 std::vector<Xattr> Workspace::read_xattrs(InodeId inode, const InodeRow& row) {
@@ -66,6 +119,10 @@ void Workspace::put_holds(InodeId inode, InodeRow row, std::vector<ExplicitHold>
 void Workspace::discard_changes() {
   discard_writes();
   part_changes_.clear();
+  owner_changes_.clear();
+  quota_changes_.clear();
+  latest_inode_ = {};
+  latest_inode_usage_ = {};
   result_sources_.clear();
   results_.clear();
   skipped_steps_.clear();
@@ -74,6 +131,9 @@ void Workspace::discard_changes() {
 
 void Workspace::commit() {
   apply();
+  for (const auto& [inode, usage] : owner_changes_)
+    space_->usage.add_owner_usage(inode, usage.owner, usage.get_amount());
+  for (const auto& [quota, amount] : quota_changes_) space_->usage.add_quota_usage(quota, amount);
   if (!part_changes_.empty()) {
     ++space_->part_change_count;
     if (!is_cross_shard_) space_->on_local_part_changes(part_changes_);

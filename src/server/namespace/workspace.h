@@ -9,6 +9,7 @@
 #include "server/namespace/rows.h"
 #include "server/namespace/shard_namespace.h"
 #include "server/namespace/state/row_batch.h"
+#include "server/namespace/usage_rows.h"
 
 namespace fieldlock {
 
@@ -19,10 +20,11 @@ class Workspace : public RowBatch {
 
   [[nodiscard]] ShardNamespace& get_namespace() const { return *space_; }
 
-  [[nodiscard]] std::optional<InodeRow> read_inode(InodeId inode) {
-    return read<InodeRow>(make_key(RowKind::inode, inode));
-  }
-  void put_inode(InodeId inode, const InodeRow& row) { put(make_key(RowKind::inode, inode), row); }
+  [[nodiscard]] std::optional<InodeRow> read_inode(InodeId inode);
+  // Only these three may write an inode's row, because they account for the usage of its owner.
+  void put_inode(InodeId inode, const InodeRow& row);
+  void insert_inode(InodeId inode, const InodeRow& row);
+  void erase_inode_row(InodeId inode);
 
   [[nodiscard]] std::optional<DirectoryRow> read_directory(InodeId directory) {
     return read<DirectoryRow>(make_key(RowKind::directory, directory));
@@ -49,6 +51,12 @@ class Workspace : public RowBatch {
   [[nodiscard]] std::span<const PartChange> get_part_changes() const { return part_changes_; }
   void mark_cross_shard() { is_cross_shard_ = true; }
   void erase_part(InodeId directory);
+  /// Returns the tags of the part, without those of removed quotas.
+  [[nodiscard]] QuotaIds read_quotas(InodeId directory);
+  /// Must accompany each change of a part's direct counts, with its tags.
+  void add_quota_usage(std::span<const QuotaId> quotas, const Usage& amount) {
+    for (const QuotaId quota : quotas) quota_changes_.push_back({quota, amount});
+  }
 
   [[nodiscard]] std::vector<Xattr> read_xattrs(InodeId inode, const InodeRow& row);
   [[nodiscard]] std::vector<ExplicitHold> read_holds(InodeId inode, const InodeRow& row);
@@ -76,8 +84,20 @@ class Workspace : public RowBatch {
   void commit();
 
  private:
+  struct OwnerChange {
+    InodeId inode{};
+    InodeUsage usage;  ///< The difference.
+  };
+
+  void change_inode_usage(InodeId inode, const InodeUsage& usage);
+
   ShardNamespace* space_;
   absl::InlinedVector<PartChange, 2> part_changes_;
+  absl::InlinedVector<OwnerChange, 1> owner_changes_;
+  absl::InlinedVector<QuotaAmount, 1> quota_changes_;
+  /// The inode that was last read or written, so that a write need not decode its row again.
+  InodeId latest_inode_{};
+  InodeUsage latest_inode_usage_;
   std::vector<AddResultSourcesStep> result_sources_;
   std::vector<RecordResultStep> results_;
   std::vector<Inconsistency> skipped_steps_;

@@ -85,7 +85,7 @@ bool is_call_permitted(const Principal& principal, const CallBody& body) {
   if (principal.role == Role::admin) return true;
   if (const auto* call = std::get_if<FileCall>(&body))
     return !std::holds_alternative<ObjectSigning>(call->request);
-  return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, FileLockCall>(body);
+  return is_any_of<ReadCall, Mutation, ListCall, TotalsCall, LocateCall, QuotaCall, FileLockCall>(body);
 }
 
 ClientId bind_client_id(CertificateSerial serial, ClientId claimed_client) {
@@ -115,6 +115,8 @@ void restrict_call(const Principal& principal, ClientId client, CallBody& body) 
     principal.restrict_credentials(list->credentials);
     list->open_file_scope = get_open_file_scope(principal);
   }
+  if (auto* quota_call = std::get_if<QuotaCall>(&body))
+    principal.restrict_credentials(quota_call->credentials);
   if (auto* file_call = std::get_if<FileCall>(&body)) {
     principal.restrict_credentials(file_call->credentials);
     file_call->client = client;

@@ -13,6 +13,7 @@
 #include "server/session/file_call_checks.h"
 #include "server/session/file_lock_checks.h"
 #include "server/session/mutation_voiding.h"
+#include "server/session/quota_execution.h"
 #include "server/session/restricted_reads.h"
 
 namespace fieldlock {
@@ -133,6 +134,7 @@ void CallExecutor::dispatch_call(const Session& session, CallPosition position, 
           [&](LocateCall& locate) { scope.spawn(run_locate(position, locate.inode)); },
           [&](IdentityCall& request) { scope.spawn(run_identity_call(position, request)); },
           [&](FileLockCall& request) { scope.spawn(run_file_lock_call(position, std::move(request))); },
+          [&](QuotaCall& request) { scope.spawn(run_quota_call(position, std::move(request))); },
           [&](FileCall& request) { scope.spawn(run_file_call(position, std::move(request))); },
           [](auto& /*call*/) { abort_with_message("administrative calls do not reach the call executor"); },
       },
@@ -290,6 +292,11 @@ Task<> CallExecutor::run_locate(CallPosition call, InodeId inode) {
 Task<> CallExecutor::run_file_lock_call(CallPosition call, FileLockCall request) {
   const ShardId shard = request.shard;
   calls_.send_result(call, co_await router_.call(shard, std::move(request)));
+}
+
+Task<> CallExecutor::run_quota_call(CallPosition call, QuotaCall request) {
+  if (sessions_.lacks_revocation()) co_return calls_.send_result(call, QuotaResult{Status::retry});
+  calls_.send_result(call, co_await execute_quota_call(context_, router_, std::move(request)));
 }
 
 Task<> CallExecutor::run_file_call(CallPosition call, FileCall request) {

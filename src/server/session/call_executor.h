@@ -59,6 +59,7 @@ class CallExecutor {
   Task<> run_totals(CallPosition call, InodeId directory);
   Task<> run_locate(CallPosition call, InodeId inode);
   Task<> run_identity_call(CallPosition call, IdentityCall request);
+  Task<> run_quota_call(CallPosition call, QuotaCall request);
   Task<> run_file_call(CallPosition call, FileCall request);
   Task<> run_file_lock_call(CallPosition call, FileLockCall request);
 

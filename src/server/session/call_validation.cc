@@ -82,6 +82,11 @@ struct CallValidator {
   Status operator()(const ChangeMembershipCall& /*call*/) const { return Status::ok; }
   Status operator()(const MaintenanceCall& /*call*/) const { return Status::ok; }
 
+  Status operator()(const QuotaCall& call) const {
+    const bool is_valid = call.credentials.supplementary_gids.size() <= max_supplementary_gid_count;
+    return is_valid ? validate_inode(call.inode) : Status::invalid_argument;
+  }
+
   Status operator()(const FileCall& call) const {
     return is_valid_file_call(call) ? validate_inode(get_addressed_inode(call)) : Status::invalid_argument;
   }
@@ -115,6 +120,7 @@ ResultBody make_failure(const CallBody& body, Status status) {
                         [&](const LocateCall& /*call*/) -> ResultBody { return LocateResult{status}; },
                         [&](const FileLockCall& /*call*/) -> ResultBody { return FileLockResult{status}; },
                         [&](const IdentityCall& /*call*/) -> ResultBody { return IdentityResult{status}; },
+                        [&](const QuotaCall& /*call*/) -> ResultBody { return QuotaResult{status}; },
                         [&](const FileCall& /*call*/) -> ResultBody { return FileResult{status}; },
                         [](const auto& /*call*/) -> ResultBody {
                           abort_with_message("the result of an administrative call has no status");

@@ -1,1 +1,1 @@
-add_component(shard fieldlock_object_store fieldlock_store_markers fieldlock_transaction fieldlock_totals)
+add_component(shard fieldlock_object_store fieldlock_store_markers fieldlock_quota fieldlock_transaction fieldlock_totals)

@@ -91,6 +91,7 @@ Task<> Authority::recover(std::size_t slice_row_count) {
   co_await state_.replay_log(make_key(RowKind::allocator),
                              [&](KeyValue row) { return visit_recovered_row(slicer, rows, std::move(row)); });
   if (is_restoring_) co_return;
+  co_await quotas_.finish_recovery();
   // No transaction may finish, and no report start, until all prepared transactions hold their locks.
   participant_.set_inquiries_enabled(false);
   co_await restore_rows(slicer, rows, make_key(RowKind::unreported));
@@ -102,6 +103,7 @@ Task<> Authority::recover(std::size_t slice_row_count) {
   file_locks_.start_expiry();
   files_.start();
   collection_.start_tasks();
+  quotas_.start_tasks();
   grants_.get_leases().start_recovery(holders_.list_processes());
   co_await restore_rows(slicer, rows, "\xff");
   co_await results_.run_expiry();
@@ -111,7 +113,7 @@ Task<> Authority::visit_recovered_row(WorkSlicer& slicer, std::deque<KeyValue>& 
   const auto kind = static_cast<RowKind>(row.key.front());
   if (kind == RowKind::restore) {
     is_restoring_ = true;
-  } else if (kind == RowKind::result) {
+  } else if (kind == RowKind::result || kind == RowKind::usage) {
     restore_row(row);
   } else {
     deferred_rows.push_back(std::move(row));
@@ -161,6 +163,8 @@ void Authority::restore_row(const KeyValue& row) {
     case RowKind::result_sources:
       return space_.result_sources.restore_sources(parse_inode_key(row.key),
                                                    decode_row<std::vector<ResultSource>>(row.value));
+    case RowKind::usage:
+      return quotas_.restore_row(row);
     case RowKind::unreported:
       return reporter_.start_reporting(parse_inode_key(row.key));
     default:
@@ -223,7 +227,7 @@ void Authority::report_inconsistency(void (*log_warning)(std::string_view),
 bool Authority::is_quiescent() const {
   return is_serving_ && requests_.is_idle() && locks_.is_empty() && participant_.is_idle() &&
          coordinator_.is_idle() && reporter_.is_idle() && rollup_coordinator_.is_idle() &&
-         balancer_.is_idle() && mutations_.is_idle() && files_.is_idle();
+         balancer_.is_idle() && mutations_.is_idle() && quotas_.is_idle() && files_.is_idle();
 }
 
 bool Authority::try_answer_read(const Requester& requester, const ShardRead& read) {
@@ -312,6 +316,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
                 .value_or(FileResult{Status::retry});
   } else if constexpr (OneOf<Request, CollectionCall>) {
     reply = co_await collection_.handle(std::move(request));
+  } else if constexpr (OneOf<Request, ShardQuotaCall>) {
+    reply = co_await quotas_.handle(std::move(request));
   } else if constexpr (OneOf<Request, HandleKeyRead>) {
     reply = co_await read_handle_key();
   } else if constexpr (OneOf<Request, FileLockCall>) {

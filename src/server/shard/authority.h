@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "server/locking/issuer/file_lock_service.h"
+#include "server/quota/quota_service.h"
 #include "server/shard/collection/collection_service.h"
 #include "server/shard/fragment_balancer.h"
 #include "server/shard/mutation_service.h"
@@ -103,6 +104,7 @@ class Authority {
   ResultService results_;
   FileService files_;
   CollectionService collection_;
+  QuotaService quotas_{transactions_, participant_};
   MutationService mutations_;
   std::uint64_t (*draw_secret_)();
   HandleKey handle_key_;  ///< Empty until its first use.

@@ -138,6 +138,8 @@ void FragmentMove::plan(Planner& planner) {
     planner.lock(LockKey::for_part(directory_, *destination), LockMode::exclusive);
     planner.lock(LockKey::for_group(directory_, Groups::dirstat), LockMode::update);
     planner.add_step(*destination, std::move(arrival));
+    if (QuotaIds quotas = planner.get_workspace().read_quotas(directory_); !quotas.empty())
+      planner.add_step(*destination, TagPartStep{directory_, std::move(quotas)});
     planner.add_step(*destination, AddResultSourcesStep{directory_, result_sources_});
     planner.add_step(home, AddContributorStep{directory_, *destination});
   }

@@ -92,7 +92,8 @@ class RenameBatcher::Batch : public Plannable {
     const EntryRow& moved = *source->entry;
     // Members with distinct inodes have distinct sources, and none changes a fact of another.
     if (moved.type == FileType::directory || !progress.changed_inodes.insert(moved.inode).second ||
-        plan_rename(mutation_planner, rename, *source, moved, *destination) != Status::ok)
+        plan_rename(mutation_planner, rename, *source, moved, *destination) != Status::ok ||
+        mutation_planner.check_quotas() != Status::ok)
       return false;
     planner.add_step(request.source_shard,
                      make_result_step(mutation, {}, environment_.context.mesh.get_request_epoch()));

@@ -70,6 +70,16 @@ void Participant::restore(const TransactionId& id, PreparedWork work) {
   hold_prepared(id, branch, std::move(work));
 }
 
+Task<> Participant::wait_for_prepared_branches() {
+  std::vector<std::shared_ptr<Branch>> branches;
+  for (const auto& [id, branch] : branches_) {
+    if (branch->prepared) branches.push_back(branch);
+  }
+  for (const std::shared_ptr<Branch>& branch : branches) {
+    if (!branch->is_finished) co_await branch->locks.wait_for_release();
+  }
+}
+
 Task<Completion> Participant::handle(RecallRequest request) {
   co_await barrier_.clear(request.client, std::move(request.locks), request.mode);
   co_return Completion{};

@@ -40,6 +40,8 @@ class Participant {
   Task<> wait_for_acknowledged_changes(InodeId directory) {
     return counts_.wait_for_acknowledged_changes(directory);
   }
+  /// Ends when the transactions that are prepared now have been applied or aborted.
+  Task<> wait_for_prepared_branches();
 
   Task<Completion> handle(RecallRequest request);
   Task<Facts> handle(ValidateRequest request);

@@ -23,7 +23,8 @@ std::optional<InodeId> find_counted_directory(const Step& step) {
         } else if constexpr (OneOf<TypedStep, EraseEntryStep, CreateDirectoryStep>) {
           return typed.directory;
         } else if constexpr (OneOf<TypedStep, ExtendPartStep, InstallResultsStep, AddResultSourcesStep,
-                                   RecordResultStep, AddContributorStep, SetLayoutStep>) {
+                                   RecordResultStep, AddContributorStep, SetLayoutStep, TagPartStep,
+                                   ShiftUsageStep>) {
           // A split or merge leaves the counters on their shards, and a gather includes prepared
           // contributors.
           return std::nullopt;

@@ -23,9 +23,13 @@ class RemoteInputs : public PlanInputs {
   void invalidate_layout(InodeId directory) override;
   CacheLookup find_cached_ownership(InodeId directory) override;
   void require_exact_ownership() override;
+  [[nodiscard]] bool is_refused(const QuotaCharges& charges) const override {
+    return charges == refused_charges_;
+  }
   std::uint64_t get_allocated_number() override;
   [[nodiscard]] std::size_t get_restart_count() const override { return restart_count_; }
 
+  void record_refusal(const QuotaCharges& charges) { refused_charges_ = charges; }
   void count_restart() { ++restart_count_; }
   /// Empty `facts` change nothing.
   void learn(ShardId shard, const std::vector<Query>& queries, Facts facts);
@@ -59,6 +63,7 @@ class RemoteInputs : public PlanInputs {
   std::vector<InodeId> uncacheable_directories_;
   std::optional<NumberAllocator::PendingValue> allocated_number_;
   std::size_t restart_count_ = 0;
+  QuotaCharges refused_charges_;
 
   absl::btree_map<ShardId, std::vector<Query>> missing_facts_;
   absl::InlinedVector<std::pair<InodeId, OwnershipGroup>, 2> used_ownerships_;

@@ -71,10 +71,15 @@ Task<std::optional<LogIndex>> Transaction::run(Contention contention) {
     end_attempt();
     if (vote == Vote::prepared) co_return plan_.get_workspace().get_required_index();
     if (is_cancelled()) co_return std::nullopt;
-    if (vote == Vote::unverified) {
+    if (std::exchange(lacks_allowance_, false)) {
+      release_permits();
+      --attempt_count;
+      if (!co_await cancellation_->run_interruptibly(wait_for_allowance())) co_return std::nullopt;
+    } else if (vote == Vote::unverified) {
       environment_.context.counters.record("txn.ownership_unverified");
       may_stage_ = false;
     } else if (vote == Vote::needs_recall) {
+      allowance_.release();
       release_permits();
       Timer timeout;
       if (recall_timeout_)
@@ -87,6 +92,7 @@ Task<std::optional<LogIndex>> Transaction::run(Contention contention) {
       environment_.context.counters.record("txn.ordered");
       acquisition_ = Acquisition::ordered;
       if (contention == Contention::stop) {
+        allowance_.release();
         release_permits();
         co_return std::nullopt;
       }
@@ -161,6 +167,15 @@ void Transaction::release_permits() {
   large_plan_permit_.reset();
 }
 
+Task<> Transaction::wait_for_allowance() {
+  const QuotaCharges charges = plan_.get_quota_charges();
+  plan_.reset_plan();
+  environment_.context.counters.record("quota.allowance_awaited");
+  if (!co_await allowance_.wait_to_hold(environment_.context.scheduler, charges))
+    inputs_.record_refusal(charges);
+  co_await environment_.barrier.get_admission().wait_for_turn(client_);
+}
+
 Task<Vote> Transaction::run_attempt() {
   if (acquisition_ == Acquisition::try_first) {
     for (const LockRequest& request : queued_locks_)
@@ -217,6 +232,8 @@ std::optional<Vote> Transaction::check_local_locks() {
   if (!(is_local ? local_locks_.can_apply_now(locks) : local_locks_.can_acquire(locks)))
     return Vote::conflict;
   if (is_blocked) return Vote::needs_recall;
+  lacks_allowance_ = !allowance_.try_hold(plan_.get_quota_charges());
+  if (lacks_allowance_) return Vote::conflict;
   // A local plan takes effect before anything else runs, so it need not enter the lock table.
   if (!is_local) local_locks_.acquire_now(locks);
   return Vote::prepared;
@@ -382,6 +399,7 @@ void Transaction::decide() {
     environment_.space.on_cross_shard_steps(plan_.get_workspace(),
                                             {get_id(), is_committed_, is_plain_rename});
   plan_.get_workspace().commit();
+  allowance_.consume();
   environment_.barrier.record_writes(client_, plan_.get_locks(), is_committed_ && predates_recovery_);
   if (has_last_agent_) {
     environment_.coordinator.finish_staged(get_id());

@@ -100,6 +100,8 @@ class Transaction {
   /// Drops the plan, and waits for one of those permits.
   Task<> acquire_permit();
   void release_permits();
+  /// Reserves the charges of the plan, or lets the next plan fail.
+  Task<> wait_for_allowance();
   /// A cancelled attempt yields Vote::conflict.
   Task<Vote> run_attempt();
   Task<Vote> acquire_in_order();
@@ -147,8 +149,10 @@ class Transaction {
   // They are acquired in this order, without locks, and not held while waiting for a client.
   std::optional<LargePlanSemaphore::Permit> large_plan_permit_;
   std::optional<OrderedSemaphore::Permit> ordered_permit_;
+  QuotaAllowances::Reservation allowance_{environment_.space.allowances};
 
   // Of the current attempt:
+  bool lacks_allowance_ = false;
   std::optional<TransactionId> id_;
   absl::btree_map<LockKey, LockMode> remote_locks_;
   absl::btree_set<ShardId> contacted_shards_;

@@ -17,7 +17,7 @@ struct Coverage {
 
 class FaultRun {
  public:
-  FaultRun(std::uint64_t seed, const Configuration& configuration, Coverage& coverage)
+  FaultRun(std::uint64_t seed, const Configuration& configuration, bool has_quotas, Coverage& coverage)
       : cluster_(seed, configuration), coverage_(coverage) {
     std::vector<ClientProcess*> clients;
     for (std::uint32_t index = 0; index < configuration.client_count; ++index)
@@ -25,6 +25,7 @@ class FaultRun {
     std::vector<ServerProcess*> servers;
     for (ServerProcess& server : cluster_.servers) servers.push_back(&server);
     workload_.emplace(cluster_.world, cluster_.random.draw_seed(), clients, servers.size());
+    if (has_quotas) workload_->add_quota_requests();
     injector_.emplace(cluster_.world, cluster_.random.draw_seed(),
                       FaultTargets{cluster_.network, *workload_, servers, clients,
                                    configuration.node.cluster_map.failure_tolerance});
@@ -86,14 +87,15 @@ class FaultRun {
   std::uint64_t chain_length_ = 0;
 };
 
-TEST(MaintenanceFaultTest, EveryCutIsConsistentAndHoldsAllAcknowledgedChanges) {
+void check_cuts(std::uint64_t default_seed_count, bool has_quotas) {
   const char* seed_count_text = std::getenv("FIELDLOCK_SEED_COUNT");
-  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 20;
+  const std::uint64_t seed_count =
+      seed_count_text != nullptr ? std::stoull(seed_count_text) : default_seed_count;
   Coverage coverage;
-  for (std::uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Random random{seed};
-    FaultRun{seed, draw_configuration(random), coverage}.run_commands();
+    FaultRun{seed, draw_configuration(random), has_quotas, coverage}.run_commands();
   }
   fmt::print("{} scrubs, {} of them with a decided transaction; {} restores; {} commands failed\n",
              coverage.scrub_count, coverage.scrub_with_decision_count, coverage.restore_count,
@@ -101,6 +103,10 @@ TEST(MaintenanceFaultTest, EveryCutIsConsistentAndHoldsAllAcknowledgedChanges) {
   EXPECT_GT(coverage.scrub_with_decision_count, 0U);
   EXPECT_GT(coverage.restore_count, 0U);
 }
+
+TEST(MaintenanceFaultTest, EveryCutIsConsistentAndHoldsAllAcknowledgedChanges) { check_cuts(20, false); }
+
+TEST(MaintenanceFaultTest, EveryCutHasTheUsageOfItsQuotas) { check_cuts(12, true); }
 
 }  // namespace
 }  // namespace fieldlock::simulation

@@ -41,7 +41,7 @@ Status plan_new_inode(MutationPlanner& planner, FileType type, std::uint16_t mod
   } else {
     planner.put_entry(*slot, {inode, type});
   }
-  plan.get_workspace().insert(make_key(RowKind::inode, inode), row);
+  plan.get_workspace().insert_inode(inode, row);
   planner.get_result() = {.inode = inode, .type = type};
   return Status::ok;
 }

@@ -28,6 +28,7 @@ Status plan_operation(MutationPlanner& planner, const LinkOperation& operation) 
     return status;
 
   const EntryRow entry{operation.inode, *target.type, link_id};
+  if (const Status status = planner.charge_link(*slot, entry); status != Status::ok) return status;
   planner.register_contributor(*slot, entry);
   plan.add_step(shard, AddLinkStep{operation.inode, link_id, slot->target->inode});
   planner.put_entry(*slot, entry);

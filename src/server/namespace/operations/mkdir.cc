@@ -84,6 +84,7 @@ Status plan_operation(MutationPlanner& planner, const MkdirOperation& operation)
     part.directory = directory;
     plan.lock(LockKey::for_part(directory, shard), LockMode::exclusive);
     plan.add_step(shard, std::move(part));
+    planner.inherit_quotas(*slot, directory, shard);
   }
   const OwnershipGroup ownership = planner.make_ownership(*slot, FileType::directory, operation.mode,
                                                           operation.umask, operation.source_tag);

@@ -78,7 +78,7 @@ Status plan_operation(MutationPlanner& planner, const PublishOperation& operatio
   planner.change_size(inode, operation.size);
   if (operation.mtime_ns) inode.row.size.mtime_ns = *operation.mtime_ns;
   planner.put_entry(*slot, {inode.id, FileType::file});
-  workspace.insert(make_key(RowKind::inode, inode.id), inode.row);
+  workspace.insert_inode(inode.id, inode.row);
   planner.get_result() = {.inode = inode.id};
   return Status::ok;
 }

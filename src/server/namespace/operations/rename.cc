@@ -99,6 +99,8 @@ Status plan_exchange(MutationPlanner& planner, const RenameOperation& operation,
   if (status == Status::ok) status = planner.check_removal(destination, is_other_directory);
   if (status == Status::ok && changes_parent) status = check_parent_change(planner, moved);
   if (status == Status::ok && changes_parent) status = check_parent_change(planner, other);
+  if (status == Status::ok) status = planner.charge_move(source, moved, destination);
+  if (status == Status::ok) status = planner.charge_move(destination, other, source);
   if (status != Status::ok) return status;
 
   move_link(planner, moved, destination, changes_parent);
@@ -147,6 +149,8 @@ Status plan_rename(MutationPlanner& planner, const RenameOperation& operation, c
   if (has_condition && replaced_inode != operation.expected_target) return Status::lock_lost;
   if (!destination.entry && !has_space_for_name(planner, source.target->name, destination.target->name))
     return Status::no_space;
+  status = planner.charge_move(source, moved, destination);
+  if (status != Status::ok) return status;
 
   move_link(planner, moved, destination, changes_parent);
   planner.erase_entry(source, changes_parent);

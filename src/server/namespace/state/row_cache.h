@@ -69,6 +69,7 @@ class RowCache {
   /// Orders up to `max_row_count` of the rows written since the last call, if their first byte is in
   /// `prefixes`. It may omit rows with an index up to `stored_index`. Returns whether no row is left.
   bool order_rows(std::string_view prefixes, LogIndex stored_index, std::size_t max_row_count);
+  void forget_order() { restart_order(ordered_begin_); }
   /// Is complete after order_rows returned true, until the next write or eviction.
   [[nodiscard]] const OrderedRows& get_ordered() const { return ordered_; }
 

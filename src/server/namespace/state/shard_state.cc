@@ -197,6 +197,11 @@ Task<std::vector<KeyValue>> ShardState::scan_all(std::string begin, std::string 
   }
 }
 
+void ShardState::add_scanned_prefix(char prefix) {
+  options_.scanned_prefixes.push_back(prefix);
+  rows_.forget_order();
+}
+
 Task<> ShardState::wait_for_log_space() {
   while (is_log_overfull_) co_await log_space_waiters_.wait(scheduler_);
 }
@@ -223,6 +228,7 @@ void ShardState::schedule_proposal(Duration delay) {
 }
 
 void ShardState::propose() {
+  if (deferred_writer_) deferred_writer_();
   proposal_time_ = TimePoint::max();
   proposal_timer_.cancel();
   // Every version of a row stays in memory until its checkpoint, but the payload has only the last,

@@ -58,6 +58,9 @@ class ShardState {
   /// short or empty before the range is exhausted.
   Task<ScanPage> scan(std::string begin, std::string end, std::size_t limit);
   Task<std::vector<KeyValue>> scan_all(std::string begin, std::string end);
+  // These two change Options::scanned_prefixes. Each prefix makes all scans slower.
+  void add_scanned_prefix(char prefix);
+  void remove_scanned_prefix(char prefix) { std::erase(options_.scanned_prefixes, prefix); }
 
   /// Returns whether a full entry was proposed although the log was not ready, and it still is not. New
   /// mutations must then wait, because only the size of an entry would limit the log.
@@ -91,6 +94,8 @@ class ShardState {
   [[nodiscard]] bool is_reading_store() const { return !guarded_indexes_.empty(); }
   /// `observer` runs after each proposal, when the state is exactly that of the entry. It must not write.
   void set_proposal_observer(std::function<void()> observer) { proposal_observer_ = std::move(observer); }
+  /// `writer` runs before each proposal, and may add writes to that entry.
+  void set_deferred_writer(std::function<void()> writer) { deferred_writer_ = std::move(writer); }
   void handle_progress();
   /// Proposes the pending entry if it is due, and evicts rows.
   void flush();
@@ -116,6 +121,7 @@ class ShardState {
   PendingEntry pending_;
   TimePoint proposal_time_ = TimePoint::max();
   Timer proposal_timer_;
+  std::function<void()> deferred_writer_;
   std::function<void()> proposal_observer_;
   absl::btree_map<LogIndex, WaitQueue> commit_waiters_;
   WaitQueue lease_waiters_;

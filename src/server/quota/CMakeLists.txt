@@ -1,0 +1,1 @@
+add_component(quota fieldlock_transaction)

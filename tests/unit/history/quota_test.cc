@@ -1,0 +1,46 @@
+#include "unit/history/history_builder.h"
+
+namespace fieldlock::history {
+namespace {
+
+/// "/d" has one empty file.
+HistoryBuilder make_history(std::uint64_t file_limit, std::uint64_t byte_limit = no_quota_limit) {
+  return HistoryBuilder{}.with(1, 2, SetQuota{"/d", file_limit, byte_limit});
+}
+
+TEST(QuotaCheck, UsageMayReachTheLimitButNotExceedIt) {
+  EXPECT_TRUE(make_history(2).with(10, 20, Create{"/d/g"}, InodeReply{other_inode}).passes(Check::quota));
+  EXPECT_TRUE(make_history(1).with(10, 20, Create{"/d/g"}, InodeReply{other_inode}).violates(Check::quota));
+  EXPECT_TRUE(make_history(9, 5).with(10, 20, SetSize{"/d/f", 5}).passes(Check::quota));
+  EXPECT_TRUE(make_history(9, 5).with(10, 20, SetSize{"/d/f", 6}).violates(Check::quota));
+}
+
+TEST(QuotaCheck, UsageAboveALoweredLimitMayOnlyShrink) {
+  const auto history = make_history(9).with(3, 4, SetSize{"/d/f", 8}).with(5, 6, SetQuota{"/d", 9, 5});
+  EXPECT_TRUE(history.with(10, 20, SetSize{"/d/f", 6}).passes(Check::quota));
+  EXPECT_TRUE(
+      history.with(10, 20, SetSize{"/d/f", 6}).with(30, 40, SetSize{"/d/f", 7}).violates(Check::quota));
+}
+
+TEST(QuotaCheck, ARefusalNeedsALimitThatItWouldExceed) {
+  EXPECT_TRUE(
+      make_history(1).with(10, 20, Create{"/d/g"}, make_error(Status::quota_exceeded)).passes(Check::quota));
+  EXPECT_TRUE(make_history(2)
+                  .with(10, 20, Create{"/d/g"}, make_error(Status::quota_exceeded))
+                  .violates(Check::quota));
+  EXPECT_TRUE(
+      make_history(1).with(10, 20, Create{"/g"}, make_error(Status::quota_exceeded)).violates(Check::quota));
+  EXPECT_TRUE(make_history(0)
+                  .with(10, 20, Unlink{"/d/f"}, make_error(Status::quota_exceeded))
+                  .violates(Check::quota));
+}
+
+TEST(QuotaCheck, AnAcknowledgedRemovalFreesTheQuota) {
+  const auto history = make_history(1).with(10, 20, Unlink{"/d/f"});
+  EXPECT_TRUE(history.with(15, 30, Create{"/d/g"}, make_error(Status::quota_exceeded)).passes(Check::quota));
+  EXPECT_TRUE(
+      history.with(21, 30, Create{"/d/g"}, make_error(Status::quota_exceeded)).violates(Check::quota));
+}
+
+}  // namespace
+}  // namespace fieldlock::history
