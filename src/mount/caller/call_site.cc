@@ -20,6 +20,8 @@ CallSite parse_permission_check(std::string_view stack) {
   const std::string_view frame = find_checking_frame(stack);
   if (frame.contains(" link_path_walk"))
     return stack.contains("sys_rename") ? CallSite::rename_walk : CallSite::path_walk;
+  if (frame.contains(" path_openat") || frame.contains(" lookup_open") || frame.contains(" may_o_create"))
+    return CallSite::open_check;
   return stack.contains(" vfs_rename") ? CallSite::rename_check : CallSite::other_check;
 }
 

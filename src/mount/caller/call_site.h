@@ -11,6 +11,7 @@ enum class CallSite : std::uint8_t {
   other,  ///< A stat or a lookup.
   // The rest are permission checks, which use only the mode and the owner.
   other_check,
+  open_check,  ///< By an open itself, after its walk.
   chdir_check,
   path_walk,     ///< Of a directory on the path of another call than a rename.
   rename_walk,   ///< Of a directory on either path of a rename.

@@ -253,6 +253,18 @@ bool may_be_in_rename(pid_t thread_id) {
   return !call || !call->has_native_number() || call->is_rename();
 }
 
+std::optional<std::string> find_created_path(pid_t thread_id) {
+  const std::optional<SystemCall> call = read_system_call(thread_id);
+  if (!call || !call->has_native_number()) return std::nullopt;
+  bool is_open = call->number == SYS_openat;
+#ifdef SYS_open
+  is_open = is_open || call->number == SYS_open;
+#endif
+  const std::size_t path_index = call->number == SYS_openat ? 1 : 0;
+  if (!is_open || (call->arguments.at(path_index + 1) & O_CREAT) == 0) return std::nullopt;
+  return read_path_argument(thread_id, call->arguments.at(path_index));
+}
+
 std::optional<RenameCall> find_rename_call(pid_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call || !call->has_native_number() || !call->is_rename()) return std::nullopt;

@@ -67,6 +67,8 @@ struct ThreadState {
 [[nodiscard]] bool may_be_in_rename(pid_t thread_id);
 
 [[nodiscard]] std::optional<RenameCall> find_rename_call(pid_t thread_id);
+/// Returns the path of the thread's call of `open` or `openat` with O_CREAT.
+[[nodiscard]] std::optional<std::string> find_created_path(pid_t thread_id);
 
 /// Returns whether the thread's kernel stack shows that its lookup is of a rename's source or target.
 [[nodiscard]] bool is_in_rename_lookup(pid_t thread_id);

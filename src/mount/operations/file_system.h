@@ -29,6 +29,7 @@
 #include "mount/inode_cache/rename_sources.h"
 #include "mount/inode_cache/submount_table.h"
 #include "mount/operations/directory_stream.h"
+#include "mount/operations/early_lookups.h"
 #include "mount/operations/lock_owners.h"
 #include "mount/operations/orphan.h"
 
@@ -86,6 +87,7 @@ struct FileSystem {
   std::array<std::atomic<std::uint64_t>, EHWPOISON + 1> error_counts{};
   CallerJobs jobs;
   LockOwners lock_owners;
+  EarlyLookups early_lookups;
   ScanPredictor scans;
   HandleTable<DirectoryStream> directory_handles;
   /// The kernel drops a dentry whose revalidation fails with EACCES.
@@ -240,6 +242,15 @@ struct Request {
 /// Returns the xattrs that the certificate permits to read, sorted by name.
 [[nodiscard]] Result<std::vector<Xattr>> read_all_xattrs(const Request& request,
                                                          const Attributes& attributes);
+/// The kernel asks again before it reports a size or a time. So this omits a directory's statistics, which
+/// need a gather, and causes no call only for the size group, which each close of a written file changes.
+[[nodiscard]] inline Stat make_lookup_call(const EntryName& name) {
+  return {.location = {name.parent, name.name},
+          .groups = Groups::simple,
+          .follow = false,
+          .optional_groups = Groups::size};
+}
+
 /// If the caller is repeating a deferred rename, waits for the clients that delayed it.
 void wait_for_deferred_rename(const Request& request);
 

@@ -38,16 +38,6 @@ void run_deferred_move(const Request& request, InodeId inode) {
   file_system.repeated_renames.put_value(thread_id, {});
 }
 
-/// The kernel asks again before it reports a size or a time. So this omits a directory's statistics, which
-/// need a gather, and sends no call only for the size group, which each close of a written file has just
-/// changed.
-Stat make_lookup_call(const EntryName& name) {
-  return {.location = {name.parent, name.name},
-          .groups = Groups::simple,
-          .follow = false,
-          .optional_groups = Groups::size};
-}
-
 /// Returns the attributes of a lookup, with the last reported size group if they lack one.
 Attributes complete_attributes(const Request& request, Attributes attributes) {
   if (attributes.type == FileType::directory || attributes.size) return attributes;
@@ -283,6 +273,20 @@ void start_lookup(const Request& request, const EntryName& name) {
       });
 }
 
+/// Only the absence of a name may come from `early`: the cluster decides the create or the rename that
+/// follows. The kernel would drop a dentry that this mount has given the name since.
+void finish_early_lookup(const Request& request, const EntryName& name, EarlyLookup& early) {
+  request.wait_async<StatReply>([&](auto callback) { early.wait_for_result(std::move(callback)); },
+                                [name](const Request& completed, const Result<StatReply>& reply) {
+                                  FileSystem& file_system = completed.file_system;
+                                  if (has_status(reply, Status::not_found) &&
+                                      can_look_up_as_root(file_system, name.parent) &&
+                                      file_system.cached_names.find_inode(name) == InodeId{})
+                                    return reply_to_lookup(completed, name, reply);
+                                  start_lookup(completed, name);
+                                });
+}
+
 /// The answers only fill the library's cache, whose grants and lease keep them current.
 void prefetch_attributes(const Request& request, InodeId directory, std::string_view name) {
   FileSystem& file_system = request.file_system;
@@ -355,6 +359,9 @@ void handle_lookup(const Request& request, fuse_ino_t directory, const char* nam
         lookup, entry_name,
         request.try_call_cluster(Stat{*walked, Groups::simple}, request.get_unchecked_options()));
   }
+  if (const auto early =
+          request.file_system.early_lookups.take_lookup(request.deadline.caller_thread_id, entry_name))
+    return finish_early_lookup(lookup, entry_name, *early);
   prefetch_attributes(request, InodeId{directory}, name);
   start_lookup(lookup, entry_name);
 }
@@ -383,6 +390,7 @@ void get_directory_attributes(const Request& request, InodeId directory) {
   FileSystem& file_system = request.file_system;
   const pid_t thread_id = request.deadline.caller_thread_id;
   const CallSite site = file_system.has_kernel_checks ? read_call_site(thread_id) : CallSite::other;
+  file_system.early_lookups.record_getattr(request, directory, site);
   if (site == CallSite::chdir_check || site == CallSite::unknown) file_system.dentry_updater.record_chdir();
   PendingMoves& moves = file_system.dentry_updater.get_pending_moves();
   if (site == CallSite::rename_walk || site == CallSite::path_walk) {

@@ -262,6 +262,7 @@ void handle_rename(const Request& request, fuse_ino_t directory, const char* nam
   Rename call{make_location(directory, name), make_location(new_directory, new_name),
               flags == RENAME_NOREPLACE};
   call.should_exchange = flags == RENAME_EXCHANGE;
+  file_system.early_lookups.record_change(InodeId{new_directory}, thread_id, request.start_time);
   if (flags == 0) call.expected_target = find_replaced_directory(request, call.new_location);
   const auto first_attempt = file_system.repeated_renames.take_value(thread_id);
   // Without the kernel's checks, the repeated call may send its first request under the directory's lock,

@@ -109,6 +109,8 @@ void handle_create(const Request& request, fuse_ino_t number, const char* name, 
   const InodeId directory{number};
   CallOptions options = request.get_caller_options();
   options.should_cache_result = true;
+  request.file_system.early_lookups.record_change(directory, request.deadline.caller_thread_id,
+                                                  request.start_time);
   Create call{.location = {directory, name},
               .mode = mode,
               .file_creation = FileCreation::leased,

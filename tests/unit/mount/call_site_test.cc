@@ -19,7 +19,7 @@ TEST(CallSiteTest, OnlyTheDirectCallerOfAPermissionCheckCounts) {
   EXPECT_EQ(
       parse_frames({"fuse_permission", "inode_permission", "lookup_one", "ovl_lookup", "link_path_walk"}),
       CallSite::other_check);
-  EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "path_openat"}), CallSite::other_check);
+  EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "path_openat"}), CallSite::open_check);
   EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "link_path_walk.part.0", "path_openat"}),
             CallSite::path_walk);
   EXPECT_EQ(parse_frames({"fuse_permission", "inode_permission", "link_path_walk", "__x64_sys_renameat2"}),
