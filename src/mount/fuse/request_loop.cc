@@ -28,6 +28,8 @@ constexpr Duration completion_poll_interval = 1ms;
 
 /// Not null while this thread is a reader.
 thread_local RequestLoop* reading_loop = nullptr;
+/// The latest request or completion of this reader has not replied.
+thread_local bool is_request_waiting = false;
 thread_local const RequestBuffer* thread_buffer = nullptr;
 
 std::atomic<bool> has_stop_signal = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
@@ -116,6 +118,11 @@ void RequestLoop::prepare_to_block() {
   if (--loop->reader_count_ == 0 && !loop->colocator_.is_active()) loop->activate_thread(std::move(lock));
 }
 
+void RequestLoop::suspend_request() {
+  ++suspended_request_count_;
+  is_request_waiting = true;
+}
+
 void RequestLoop::complete_request(Completion completion) {
   if (reading_loop == this) return run_completion(completion);
   std::unique_lock lock{mutex_};
@@ -165,8 +172,14 @@ void RequestLoop::run_reader(RequestBuffer& buffer) {
   std::size_t consecutive_request_count = 0;
   std::uint32_t previous_caller_id = 0;
   TimePoint last_request_time = BootClock::now();
+  // A new reader usually replaces one that has blocked.
+  is_request_waiting = true;
+  SpinPredictor* spin = nullptr;  // Not null during a spin.
+  bool may_start_spin = true;
   while (!should_stop()) {
     if (const bool is_completion = try_run_completion(); is_completion || try_serve_request(buffer)) {
+      if (spin != nullptr) std::exchange(spin, nullptr)->record_spin(/*has_found_work=*/true);
+      may_start_spin = true;
       if (reading_loop == nullptr && !try_resume_reading()) break;
       if (colocator_.is_active()) {
         if (!colocator_.is_this_thread_colocated() && try_remove_reader()) break;
@@ -188,10 +201,12 @@ void RequestLoop::run_reader(RequestBuffer& buffer) {
     // The spin has no yield: beside CPU-bound processes, that would delay each request by a time slice.
     // A colocated reader could keep its caller from running, unless that waits for the cluster.
     const bool is_colocated = colocator_.is_this_thread_colocated();
-    if ((!colocator_.is_active() || (is_colocated && suspended_request_count_ != 0)) &&
-        BootClock::now() - last_request_time < spin_duration_) {
-      continue;
+    if (!colocator_.is_active() || (is_colocated && suspended_request_count_ != 0)) {
+      SpinPredictor& predictor = is_request_waiting ? spins_after_call_ : spins_after_reply_;
+      if (std::exchange(may_start_spin, false) && predictor.should_spin()) spin = &predictor;
+      if (spin != nullptr && BootClock::now() - last_request_time < spin_duration_) continue;
     }
+    if (spin != nullptr) std::exchange(spin, nullptr)->record_spin(/*has_found_work=*/false);
     if (!is_colocated && try_remove_reader()) break;
     wait_for_input();
   }
@@ -199,6 +214,7 @@ void RequestLoop::run_reader(RequestBuffer& buffer) {
 }
 
 void RequestLoop::run_completion(Completion& completion) {
+  is_request_waiting = false;
   completion();
   --suspended_request_count_;
 }
@@ -230,6 +246,7 @@ bool RequestLoop::try_serve_request(RequestBuffer& buffer) {
   if (const int error_number = hooks_.check_request(header, buffer.get_arguments()); error_number != 0) {
     refuse_request(fuse_session_fd(session_), header, error_number);
   } else {
+    is_request_waiting = false;
     colocator_.record_request(static_cast<pid_t>(header.pid));
     buffer.run_handler(session_);
   }

@@ -21,6 +21,7 @@
 #include "mount/fuse/device.h"
 #include "mount/fuse/reader_colocator.h"
 #include "mount/fuse/request_gate.h"
+#include "mount/fuse/spin_predictor.h"
 
 namespace fieldlock::mount {
 
@@ -95,7 +96,7 @@ class RequestLoop {
   };
 
   /// Keeps serve_session from returning until a matching complete_request.
-  void suspend_request() { ++suspended_request_count_; }
+  void suspend_request();
   /// Runs `completion` on a reader: at once if this thread is one. Never blocks otherwise.
   void complete_request(Completion completion);
   /// Completes `call` with Status::unknown if a signal kills its caller.
@@ -130,6 +131,9 @@ class RequestLoop {
   const std::size_t max_reader_count_;
   /// How long a reader polls the empty queues before it sleeps.
   const Duration spin_duration_;
+  /// A caller sends its next request microseconds after a reply, but the cluster may take milliseconds.
+  SpinPredictor spins_after_reply_;
+  SpinPredictor spins_after_call_;
   fuse_session* session_ = nullptr;
   SessionHooks hooks_;
   Descriptor wake_event_;

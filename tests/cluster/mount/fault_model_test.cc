@@ -4,7 +4,8 @@ namespace fieldlock {
 namespace {
 
 /// Runs a script of fault_model/ in a cluster with the content store that FIELDLOCK_TEST_STORE names.
-void run_script(const ClusterSandbox& sandbox, const std::string& name, std::vector<std::string> arguments) {
+void run_script(const ClusterSandbox& sandbox, const std::string& name, std::vector<std::string> arguments,
+                bool uses_aliases = false) {
   const TestStore kind = read_test_store_variable();
   SandboxStore store{sandbox, kind};
   arguments.insert(arguments.begin(),
@@ -15,6 +16,10 @@ void run_script(const ClusterSandbox& sandbox, const std::string& name, std::vec
   std::erase_if(environment, [](const std::string& entry) { return entry.starts_with("AWS_CA_BUNDLE="); });
   if (const auto& config = store.get_store_config())
     environment.push_back("FIELDLOCK_TEST_STORE_LOCATION=" + format_store_location(config->location));
+  if (uses_aliases) {
+    arguments.insert(arguments.begin(), {get_executable_path("fieldlock"), "run", "--"});
+    environment.push_back("XDG_CACHE_HOME=" + sandbox.get_temporary_directory().string());
+  }
   const CommandResult result = ChildProcess{arguments, environment}.wait_for_exit(500s);
   EXPECT_EQ(result.exit_code, 0) << result.standard_output << result.standard_error;
   EXPECT_FALSE(result.standard_error.contains("Sanitizer")) << result.standard_error;
@@ -31,6 +36,14 @@ TEST_P(MountFaults, ReadsAgreeWithTheModel) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MountFaults, testing::Values(1, 2));
+
+TEST(MountFaultsUnderAliases, ReadsAgreeWithTheModel) {
+  if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
+  const ClusterSandbox sandbox;
+  run_script(sandbox, "main.py",
+             {"--duration", "20", "--seed", "3", "--base-port", std::to_string(sandbox.get_base_port())},
+             /*uses_aliases=*/true);
+}
 
 TEST(SqliteOnMounts, KeepsEveryCommitThroughAKilledMountAndServerFailures) {
   if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
