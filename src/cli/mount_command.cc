@@ -13,7 +13,6 @@ struct MountArguments {
   std::string data_directory;
   std::string mount_point;
   bool is_background = false;
-  std::optional<std::uint32_t> max_pause_ms;
   mount::MountOptions options;
 };
 
@@ -21,7 +20,6 @@ int run_mount_command(const MountArguments& arguments, const Invocation& invocat
   mount::MountOptions options = arguments.options;
   options.mount_point = arguments.mount_point;
   if (invocation.timeout_ms) options.timeout = std::chrono::milliseconds{*invocation.timeout_ms};
-  if (arguments.max_pause_ms) options.max_pause = std::chrono::milliseconds{*arguments.max_pause_ms};
   if (arguments.is_background) options.on_serving = continue_in_background();
   get_value_or_throw(mount::prepare_mount(options));
   if (!arguments.data_directory.empty()) adopt_data_directory(arguments.data_directory, invocation);
@@ -53,9 +51,13 @@ void add_mount_options(const Command& command, MountArguments& arguments) {
                    "Return once the mount serves, and log to syslog");
   CLI::Option* replace = command.add_flag("--replace", options.should_replace,
                                           "Take over the running mount, with its open files and locks");
+  // The servers end a recalled write lease after 30 s.
   command
-      .add_count("--max-pause-ms", arguments.max_pause_ms,
-                 "Longest pause of the mount's callers (default: 2000)")
+      .add_parsed("--max-pause-ms", "N", "Longest pause of the mount's callers (default: 2000)",
+                  [&options](const std::string& text) {
+                    options.max_pause =
+                        std::chrono::milliseconds{parse_integer("--max-pause-ms", text, 100, 25'000)};
+                  })
       ->needs(replace);
 }
 

@@ -37,6 +37,7 @@ def apply_next_version(source_directory: Path) -> None:
         append_field(protocol / "client_messages.h", struct_name, padding)
     append_field(protocol / "shard_messages.h", "ShardRequest", padding)
     append_field(source / "server/replication/replication_messages.h", "GroupMessage", padding)
+    append_field(source / "mount/handover/handover_messages.h", "SavedMount", padding)
 
     append_field(protocol / "mutation.h", "CreateOperation", f"Versioned<{version}, std::uint32_t> label;")
     replace_once(

@@ -1,5 +1,9 @@
-"""Usage: upgrade_scenario.py OLD_BIN NEW_BIN. An old and a new client make calls throughout, and none may fail."""
+"""Usage: upgrade_scenario.py OLD_BIN NEW_BIN. An old and a new client make calls throughout, and none may fail.
 
+Where FUSE is available, so does a job on a mount, which is replaced by each build in turn.
+"""
+
+import fcntl
 import json
 import os
 import signal
@@ -71,6 +75,12 @@ class Load:
         wait_until(lambda: self.error or self.file_count >= expected_count, f"calls in {self.directory}")
         assert self.error is None, self.error
 
+    def replace_mount(self, bin_directory):
+        pass
+
+    def end_process(self):
+        self.process.kill()
+
     def stop_and_recount(self):
         self.is_stopped = True
         self.thread.join()
@@ -80,11 +90,59 @@ class Load:
         assert status["file_count"] == self.file_count, status
 
 
+class MountLoad(Load):
+    """A job that publishes files, and logs them in a file that it keeps open and locked."""
+
+    def __init__(self, mount_point):
+        self.directory, self.file_count, self.error, self.is_stopped = mount_point, 0, None, False
+        mount_point.mkdir()
+        run_command(OLD_BIN, "mkdir", "/mounted")
+        self.run_mount(OLD_BIN, "--subdirectory", "/mounted")
+        self.log = open(mount_point / "log", "ab", buffering=0)
+        fcntl.flock(self.log, fcntl.LOCK_EX)
+        self.thread = threading.Thread(target=self.run_calls, daemon=True)
+        self.thread.start()
+
+    def run_mount(self, bin_directory, *arguments):
+        run_command(bin_directory, "mount", "--background", "--timeout-ms", 120_000, *arguments, self.directory)
+
+    def replace_mount(self, bin_directory):
+        self.run_mount(bin_directory, "--replace", "--max-pause-ms", 25_000)
+        self.wait_for_progress()
+
+    def run_calls(self):
+        try:
+            while not self.is_stopped:
+                path, contents = self.directory / str(self.file_count), os.urandom(5000)
+                path.with_suffix(".part").write_bytes(contents)
+                path.with_suffix(".part").rename(path)
+                assert path.read_bytes() == contents, path
+                self.log.write(b"%d\n" % self.file_count)
+                self.file_count += 1
+        except (AssertionError, OSError) as error:
+            self.error = error
+
+    def stop_and_recount(self):
+        self.is_stopped = True
+        self.thread.join()
+        assert self.error is None, self.error
+        # Both fail if the lock was lost.
+        fcntl.flock(self.log, fcntl.LOCK_UN)
+        self.log.close()
+        assert run_command(NEW_BIN, "cat", "/mounted/log").split() == [str(index) for index in range(self.file_count)]
+        self.end_process()
+
+    def end_process(self):
+        self.is_stopped = True
+        subprocess.run(["fusermount3", "-u", "-z", self.directory], check=True)
+
+
 class Cluster:
     def __init__(self, directory):
         self.directory, self.loads = directory, []
         os.environ["FIELDLOCK_CONFIG"] = str(directory / "client.toml")
-        self.run_command(OLD_BIN, "init", "--hosts", ",".join(["127.0.0.1"] * SERVER_COUNT), "--base-port", BASE_PORT)
+        hosts = ",".join(["127.0.0.1"] * SERVER_COUNT)
+        self.run_command(OLD_BIN, "init", "--hosts", hosts, "--base-port", BASE_PORT, "--store", directory / "store")
         for path in directory.glob("server-*/server.toml"):
             path.write_text(path.read_text().replace("realtime_threads = true", "realtime_threads = false"))
 
@@ -101,6 +159,10 @@ class Cluster:
         wait_until(lambda: all(server["state"] == "up" for server in self.read_status()["servers"]), "all servers")
         self.run_command(NEW_BIN, "upgrade", "--executable", bin_directory / "fieldlockd", *servers)
 
+    def replace_mounts(self, bin_directory):
+        for load in self.loads:
+            load.replace_mount(bin_directory)
+
     def kill_server(self, server):
         os.kill(int((self.directory / f"server-{server}/pid").read_text()), signal.SIGKILL)
         wait_until(lambda: self.read_status()["servers"][server]["state"] == "down", f"the exit of server {server}")
@@ -115,17 +177,21 @@ def check_upgrade(cluster):
     cluster.run_command(OLD_BIN, "start")
     run_command(OLD_BIN, "mkdir", "/labels")
     cluster.loads = [Load(OLD_BIN, "/old"), Load(NEW_BIN, "/new")]
+    if os.geteuid() == 0 and os.access("/dev/fuse", os.W_OK):
+        cluster.loads.append(MountLoad(cluster.directory / "mount"))
 
     cluster.upgrade_servers(NEW_BIN, 0, 1)
     assert "upgrade all servers first" in cluster.run_command(NEW_BIN, "finalize", should_succeed=False)
     cluster.kill_server(0)
     cluster.run_command(NEW_BIN, "start")
+    cluster.replace_mounts(NEW_BIN)
     cluster.upgrade_servers(NEW_BIN, 2)
     assert "cluster finalize" in cluster.run_command(NEW_BIN, "status")
     assert create_labelled_file("needs-label") == "ok", "the new field is in use before the finalization"
     run_command(OLD_BIN, "unlink", "/labels/needs-label")
 
     cluster.upgrade_servers(OLD_BIN)
+    cluster.replace_mounts(OLD_BIN)
     assert {server["protocol_version"] for server in cluster.read_status()["servers"]} == {OLD_VERSION}
     cluster.upgrade_servers(NEW_BIN)
     cluster.kill_server(1)
@@ -142,6 +208,8 @@ def check_upgrade(cluster):
     cluster.run_command(NEW_BIN, "start")
     cluster.upgrade_servers(NEW_BIN)
     assert create_labelled_file("needs-label") == "ok", "the new row is lost"
+    cluster.replace_mounts(NEW_BIN)
+    cluster.replace_mounts(NEW_BIN)
 
     while cluster.loads:
         load = cluster.loads.pop()
@@ -163,7 +231,7 @@ def main():
             raise
         finally:
             while cluster.loads:
-                cluster.loads.pop().process.kill()
+                cluster.loads.pop().end_process()
             cluster.run_command(NEW_BIN, "stop")
 
 

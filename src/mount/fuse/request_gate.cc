@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <iterator>
@@ -23,6 +24,13 @@ fuse_in_header get_header(const std::string& request) {
   fuse_in_header header{};
   request.copy(reinterpret_cast<char*>(&header), sizeof header);
   return header;
+}
+
+/// Returns whether the kernel usually holds the lock of a file's inode or page during such a request.
+bool may_hold_kernel_lock(std::uint32_t opcode) {
+  return std::ranges::count(std::array{FUSE_FALLOCATE, FUSE_FSYNC, FUSE_GETXATTR, FUSE_LSEEK, FUSE_READ,
+                                       FUSE_SETATTR, FUSE_WRITE},
+                            opcode) != 0;
 }
 
 }  // namespace
@@ -90,15 +98,17 @@ void RequestGate::release_requests(Predicate is_selected) {
   update_flags();
 }
 
-void RequestGate::release_own_requests() {
-  std::set<std::uint64_t> written_back_nodes;
+void RequestGate::release_awaited_requests(absl::FunctionRef<bool(std::uint64_t)> has_tasks) {
+  std::set<std::uint64_t> written_nodes;  // They have a later write that is released.
   release_requests([&](const std::string& request) {
     const fuse_in_header header = get_header(request);
+    const bool is_needed_by_task = may_hold_kernel_lock(header.opcode) && has_tasks(header.nodeid);
     if (header.opcode == FUSE_WRITE) {
-      if (is_writeback(std::span{request}.subspan(sizeof header))) written_back_nodes.insert(header.nodeid);
-      return written_back_nodes.contains(header.nodeid);
+      if (is_needed_by_task || is_writeback(std::span{request}.subspan(sizeof header)))
+        written_nodes.insert(header.nodeid);
+      return written_nodes.contains(header.nodeid);
     }
-    return header.opcode == FUSE_NOTIFY_REPLY ||
+    return is_needed_by_task || header.opcode == FUSE_NOTIFY_REPLY ||
            (header.pid != 0 && is_own_thread(static_cast<pid_t>(header.pid)));
   });
 }

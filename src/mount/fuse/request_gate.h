@@ -1,9 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <mutex>
 #include <string>
@@ -30,9 +32,10 @@ class RequestGate {
   // These need a closed gate.
   /// Reads the kernel's queue, and holds its requests.
   void hold_queued_requests(int device);
-  /// Releases what this process waits for by itself: the requests of its own threads, the answers to its
-  /// notifications, and writebacks with the writes that precede them.
-  void release_own_requests();
+  /// Releases what this process is known to wait for: the requests of its own threads, the answers to its
+  /// notifications, writebacks with the writes that precede them, and the requests that may hold the inode
+  /// lock or a page of a node for which `has_tasks`.
+  void release_awaited_requests(absl::FunctionRef<bool(std::uint64_t)> has_tasks);
   /// Releases all but the waits for file locks. The caller of a held request may have a lock of the kernel
   /// that a running request needs.
   void release_bounded_requests();

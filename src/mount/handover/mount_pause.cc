@@ -14,7 +14,7 @@ namespace {
 constexpr Duration work_poll_interval = 500us;
 constexpr Duration preparation_poll_interval = 50ms;
 /// With more nodes, their transfer would take a large part of the pause.
-constexpr std::size_t max_transferred_node_count = 100'000;
+constexpr std::size_t max_transferred_node_count = 50'000;
 
 /// It also drops the cached pages of closed files.
 void forget_unused_inodes(FileSystem& file_system) {
@@ -85,7 +85,10 @@ OrError<SavedMount> MountPause::drain_and_save(TimePoint deadline, Duration stal
     if (gate_.has_released_requests()) continue;
     gate_.hold_queued_requests(fuse_session_fd(file_system_.loop.get_session()));
     if (BootClock::now() < stall_time) {
-      gate_.release_own_requests();
+      gate_.release_awaited_requests([&](std::uint64_t node) {
+        const auto file = file_system_.contents->find_file(InodeId{node});
+        return file && file->get_pages().has_tasks();
+      });
     } else {
       gate_.release_bounded_requests();
       stall_timeout *= 2;

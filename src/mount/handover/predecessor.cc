@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <thread>
 
@@ -17,6 +18,8 @@ namespace {
 /// The successor connects to the cluster within it.
 constexpr Duration successor_timeout = 60s;
 constexpr Duration attempt_interval = 1s;
+/// Below the time after which a recall gives up on an inode lock, whose holder the pause may be delaying.
+constexpr Duration max_drain_duration = 3s;
 constexpr Duration first_stall_timeout = 10ms;
 /// A request can be slow without waiting for another. So attempts try stall timeouts of up to 320 ms.
 constexpr unsigned stall_timeout_count = 6;
@@ -33,6 +36,7 @@ class Handover {
     const OrError<HandoverRequest> request = receive_request();
     if (!request) return request.error();
     const TimePoint deadline = BootClock::now() + request->timeout;
+    const Duration drain_duration = std::min(request->max_pause / 2, max_drain_duration);
     for (unsigned attempt = 0;; ++attempt) {
       prepare_pause(predecessor_.file_system, deadline, stop_token_);
       std::string reason;
@@ -40,7 +44,7 @@ class Handover {
         const TimePoint start_time = BootClock::now();
         MountPause pause{predecessor_.file_system, request->max_pause};
         OrError<SavedMount> saved =
-            pause.drain_and_save(start_time + (request->max_pause / 2),
+            pause.drain_and_save(start_time + drain_duration,
                                  first_stall_timeout * (1U << (attempt % stall_timeout_count)), stop_token_);
         // The successor needs the rest to connect.
         if (saved)
@@ -50,7 +54,7 @@ class Handover {
       if (stop_token_.stop_requested()) return report_failure("the mount is stopping");
       if (BootClock::now() + attempt_interval >= deadline) {
         return report_failure(fmt::format("in {} attempts, the mount did not become idle within {} ms: {}",
-                                          attempt + 1, request->max_pause / 2ms, reason));
+                                          attempt + 1, drain_duration / 1ms, reason));
       }
       if (!is_successor_waiting()) return "the other process has closed the connection";
     }

@@ -63,6 +63,8 @@ class CachedFile {
 
   // --- The handover to another process
 
+  /// Returns whether work outside requests, such as a recall, may be waiting for the file's callers.
+  [[nodiscard]] virtual bool has_tasks() const = 0;
   /// Needs a mount without requests and tasks.
   [[nodiscard]] virtual SavedPages save_state() = 0;
   /// Needs a new object, and follows the restoration of the file's contents.

@@ -12,6 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <vector>
@@ -28,6 +29,7 @@ class LeasedFile final : public CachedFile,
   LeasedFile(const MountContext& mount, InodeId inode, std::uint64_t size)
       : mount_(mount), kernel_(mount.kernel), inode_(inode), kernel_size_(size) {}
 
+  [[nodiscard]] bool has_tasks() const override { return task_count_ != 0; }
   SavedPages save_state() override;
   void restore_state(const SavedPages& saved) override;
   std::uint64_t get_entry_size(const Caller& caller) override;
@@ -297,6 +299,7 @@ class LeasedFile final : public CachedFile,
   const MountContext& mount_;
   Kernel& kernel_;
   const InodeId inode_;
+  std::atomic<int> task_count_ = 0;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::unique_ptr<FileContents> contents_;  ///< From the first open or truncation.

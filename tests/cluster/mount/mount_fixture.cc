@@ -91,7 +91,7 @@ std::vector<std::string> TestMount::make_replacement_command() const {
           "--replace",
           root_,
           "--max-pause-ms",
-          "120000"};
+          "25000"};
 }
 
 void TestMount::replace_process() {

@@ -32,7 +32,7 @@ class TestMount {
   [[nodiscard]] pid_t get_process_id() const { return process_->get_pid(); }
   void send_signal(int signal_number) const { process_->send_signal(signal_number); }
   CommandResult stop_process(int signal_number);
-  /// Returns the command that replaces this mount. It permits any pause, because the host may be busy.
+  /// Returns the command that replaces this mount. It permits a long pause, because the host may be busy.
   [[nodiscard]] std::vector<std::string> make_replacement_command() const;
   /// Runs that command, and returns when the previous process has exited.
   void replace_process();

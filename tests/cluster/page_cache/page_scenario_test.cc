@@ -88,7 +88,7 @@ std::vector<Variant> list_variants() {
     variants.push_back({scenario.name});
     if (scenario.also_runs_on_one_mount) variants.push_back({scenario.name, /*uses_one_mount=*/true});
   }
-  for (const char* name : {"random_operations", "split_appends", "stores_under_locks", "tail_with_mappings"})
+  for (const char* name : {"random_operations", "direct_appends", "stores_under_locks", "tail_with_mappings"})
     variants.push_back({.name = name, .replaces_mounts = true});
   return variants;
 }

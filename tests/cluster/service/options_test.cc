@@ -78,7 +78,7 @@ TEST_F(MountService, RefusesBadOptions) {
               HasSubstr("--subdirectory /file: Not a directory"));
   EXPECT_THAT(get_refusal({root, "--subdirectory", "relative"}), HasSubstr("must start with /"));
   EXPECT_THAT(get_refusal({root, "--metrics-address", "9100"}), HasSubstr("--metrics-address"));
-  EXPECT_THAT(get_refusal({root, "--max-pause-ms", "5"}), HasSubstr("requires --replace"));
+  EXPECT_THAT(get_refusal({root, "--max-pause-ms", "500"}), HasSubstr("requires --replace"));
 }
 
 TEST_F(MountService, ExportsMetricsOnOnePortAcrossAReplacement) {
@@ -160,7 +160,7 @@ TEST_F(MountService, MountsFromFstabAndReportsErrors) {
     mount --all --fstab fstab; ls 'mount point'
     mount --all --fstab fstab; findmnt --noheadings --output VFS-OPTIONS 'mount point'
     mount -t fieldlock "$config" writable; exec 3>writable/open
-    mount -t fieldlock -o remount,max-pause-ms=120000 "$config" writable; echo remounted >&3; exec 3>&-; cat writable/open
+    mount -t fieldlock -o remount,max-pause-ms=25000 "$config" writable; echo remounted >&3; exec 3>&-; cat writable/open
     umount 'mount point'
     mount -t fieldlock -o subdirectory=/absent "$config" 'mount point' 2>&1 || echo "exit code $?"
     mount -t fieldlock -o sync "$config" 'mount point' 2>&1 || echo "exit code $?"

@@ -12,6 +12,7 @@
 #include "common/protocol/grant_messages.h"
 #include "common/protocol/inspection_messages.h"
 #include "common/protocol/shard_messages.h"
+#include "mount/handover/handover_messages.h"
 #include "server/maintenance/maintenance_messages.h"
 #include "server/mesh/detour_frame.h"
 #include "server/mesh/relay_messages.h"
@@ -43,6 +44,7 @@ void add_results(Schema& schema, std::type_identity<std::variant<Requests...>> /
 /// These are encoded without a version.
 void add_unversioned_types(Schema& schema) {
   schema.add_types<Hello, Welcome, Rejection, DetourFrame, ClusterVersions>("connection set-up");
+  schema.add_types<mount::HandoverGreeting, mount::HandoverVersion>("handover set-up");
   schema.add_types<InodeRow, LinkRow, StoredRemoval, ExplicitHold, PartRow, DirectoryRow, PreparedRow,
                    EntryRow, ResultRow, Layout, NamespaceIdentity, MapState, ChunkRow, ObjectRow, NamelessRow,
                    DeadBaseRow, Pin, Lineage, SweepRow, TokenRow>("rows");
@@ -56,6 +58,8 @@ std::string format_schema(std::uint32_t version) {
                    InspectionMessage, RelayMessage>("mesh channels");
   schema.add_types<MaintenanceRequest>("maintenance requests");
   add_results(schema, std::type_identity<MaintenanceRequest>{});
+  schema.add_types<mount::MountDescription, mount::HandoverRequest, mount::HandoverState>(
+      "handover messages");
   add_unversioned_types(schema);
   return schema.format_text();
 }
