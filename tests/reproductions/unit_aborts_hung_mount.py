@@ -24,7 +24,6 @@ def run_unit_command(key, mount_path):
 def run_scenario(deployment):
     deployment.start_cluster(1)
     mount_path = deployment.start_mount("a")
-    run_unit_command("ExecStartPost", mount_path)
     mount_process = deployment.mount_processes["a"]
     mount_process.send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, mount_process.pid, os.WSTOPPED)
