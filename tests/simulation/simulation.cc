@@ -57,7 +57,7 @@ class Simulation {
       NodeOptions node = configuration_.node;
       node.server = static_cast<ServerId>(id);
       servers_.emplace_back(world_, network_, random_.draw_seed(), node, configuration_.disk);
-      if (options.variant == Variant::publications) servers_.back().set_content_store(bucket_);
+      if (has_publications()) servers_.back().set_content_store(bucket_);
       if (has_synchronized_wall_clocks()) servers_.back().synchronize_wall_clock();
     }
     for (std::uint32_t index = 0; index < configuration_.client_count; ++index) add_client();
@@ -67,7 +67,7 @@ class Simulation {
     if (options.variant == Variant::single_user)
       workload_->add_handle_workers(clients_.at(single_user_index));
     if (options.variant == Variant::acls) workload_->add_acl_requests();
-    if (options.variant == Variant::publications) workload_->add_publish_requests();
+    if (has_publications()) workload_->add_publish_requests();
     if (options.variant == Variant::quotas) workload_->add_quota_requests();
     if (options.has_small_result_limits)
       workload_->set_expiry_predicate(std::bind_front(&Simulation::is_expiry_explained, this));
@@ -148,6 +148,11 @@ class Simulation {
         altering_client_.emplace(world_, network_, random_.draw_seed(), servers_.size());
     for (ClientProcess& client : clients_)
       client.set_call_observer(std::bind_front(&AlteringClient::repeat_call, &altering_client));
+  }
+
+  [[nodiscard]] bool has_publications() const {
+    return options_.variant == Variant::publications ||
+           (options_.variant == Variant::quotas && options_.seed % 3 == 0);
   }
 
   [[nodiscard]] bool has_synchronized_wall_clocks() const { return options_.seed % 2 == 0; }
