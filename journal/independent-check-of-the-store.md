@@ -23,7 +23,7 @@ Each part was also read by a model that had not written it.
 | `SEEK_DATA` hung beside a lost lease | Fixed |
 | An upload that was denied for 60 s discarded its buffer | Fixed |
 | A `stat` of a closed file shows the discarded size during the recall of a lost lease | Fixed: it used the local state without showing it the servers' size group. A refresh during a doomed commit had the same fault |
-| A write to another user's setuid file can fail after it has applied, and the next append can then overwrite it | Open; the write fails visibly |
+| A write to another user's setuid file can fail after it has applied, and the next append can then overwrite it | Fixed: the publication that clears the bit now precedes the write |
 | A killed `backups release` can leave a marker that blocks restores of that backup | Fixed by [verdicts](collection.md#releasing-a-backup-beside-a-restore) |
 | The simulator's handle key is a constant, so no test notices a key that a failover loses | Open |
 

@@ -84,6 +84,9 @@ add_model_test(chained_mutation verified)
 add_broken_variants(chained_mutation applied_at_most_once
   VOID_ON_PATH_SHARD VOLATILE_VOID VOID_WHILE_RUNNING VOID_WHILE_PREPARED)
 
+add_model_test(grant_return verified)
+add_broken_variants(grant_return no_stale_cache ACCEPT_EARLY_GRANT QUEUE_RETURN)
+
 add_model_test(forwarded_lookup verified)
 add_broken_variants(forwarded_lookup binding_is_current FORWARD_WHILE_PREPARED FORWARD_WITHOUT_LEASE)
 add_broken_variants(forwarded_lookup value_is_current

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "common/protocol/permissions.h"
 #include "mount/caller/caller_state.h"
 #include "mount/operations/file_system.h"
 
@@ -83,6 +84,7 @@ void EarlyLookups::record_getattr(const Request& request, InodeId directory, Cal
   if ((site != CallSite::path_walk && site != CallSite::rename_walk) ||
       !is_contended(directory, request.start_time))
     return;
+  if (!is_root(request.file_system.client.get_effective_credentials({}))) return;
   const std::optional<std::string> name = find_new_name(request, directory, site);
   if (!name || name->empty()) return;
   const auto lookup = std::make_shared<EarlyLookup>(EntryName{directory, *name});

@@ -6,7 +6,6 @@
 #include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <sys/mount.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -107,63 +106,123 @@ class MountCreate : public Mount {
 
   [[nodiscard]] std::uint64_t count_calls() const { return sum_counters(*cluster_, "session.calls"); }
 
-  [[nodiscard]] std::uint64_t count_polls() const {
-    std::array<char, 32> digits{};
-    EXPECT_GT(::getxattr(first_->get_root().c_str(), "fieldlock.write_lock_poll_count", digits.data(),
-                         digits.size() - 1),
-              0);
-    return std::stoull(digits.data());
+  /// With one server and the longest lease, a stalled host moves no session and ends no grant.
+  void restart_with_one_server() {
+    client_.reset();
+    first_.reset();
+    second_.reset();
+    start_cluster({.server_count = 1, .lease_ms = max_lease_ms});
+    first_.emplace(*cluster_, "first");
+    second_.emplace(*cluster_, "second");
+    prepare_directory();
   }
 
-  /// Expects that each run of `action` takes `mutation_count` mutations and `read_count` other calls. Only
-  /// the write lock's timers may change these counts, each by the number of its periods that the run has
-  /// lasted.
+  /// Expects that `action` takes `mutation_count` mutations, `read_count` other calls and no revoke. Timers
+  /// add calls to some runs on a slow host, so most runs must have exactly these counts, and none may have
+  /// fewer.
   void expect_call_counts(std::uint64_t mutation_count, std::uint64_t read_count,
                           const std::function<void()>& action) {
-    // A new file's lock is polled every 45 ms at most, and confirmed every 100 ms.
-    constexpr Duration min_mean_poll_interval = 30ms;
-    constexpr Duration publication_delay = 700ms;
-    const auto count_mutations = [&] { return sum_counters(*cluster_, "mutation.executed"); };
-    for (int index = 0; index < 20; ++index) {
-      SCOPED_TRACE(fmt::format("run {}", index));
-      const std::uint64_t initial_poll_count = count_polls();
-      const std::uint64_t initial_call_count = count_calls();
-      const std::uint64_t initial_mutation_count = count_mutations();
-      const TimePoint start_time = BootClock::now();
+    const auto read_counts = [&] {
+      return std::array{sum_counters(*cluster_, "mutation.executed"), count_calls(),
+                        sum_counters(*cluster_, "session.revokes")};
+    };
+    constexpr int run_count = 20;
+    int exact_run_count = 0;
+    for (int index = 0; index < run_count; ++index) {
+      const auto [initial_mutation_count, initial_call_count, initial_revoke_count] = read_counts();
       run_as_user(user_id, action);
-      const Duration duration = BootClock::now() - start_time;
-      const std::uint64_t poll_count = count_polls() - initial_poll_count;
-      const std::uint64_t executed_count = count_mutations() - initial_mutation_count;
-      const std::uint64_t other_count = count_calls() - initial_call_count - executed_count;
-      EXPECT_LE(poll_count, duration / min_mean_poll_interval);
-      EXPECT_GE(executed_count, mutation_count);
-      EXPECT_LE(executed_count, mutation_count + (duration / publication_delay));
-      // A poll can fill the cache for a later read.
-      EXPECT_GE(other_count, read_count);
-      EXPECT_LE(other_count, read_count + poll_count);
+      // The release of the write lease follows the return of `close`.
+      ASSERT_TRUE(wait_until([&] { return read_counts()[0] >= initial_mutation_count + mutation_count; }));
+      const std::array expected{initial_mutation_count + mutation_count,
+                                initial_call_count + mutation_count + read_count, initial_revoke_count};
+      const std::array counts = read_counts();
+      EXPECT_GE(counts[1], expected[1]);
+      if (counts == expected) ++exact_run_count;
     }
+    EXPECT_GT(exact_run_count, run_count / 2);
+  }
+
+  /// Makes two threads change the directory, after which the mount starts lookups early for a while.
+  void cause_contention() {
+    for (int count = 0; count < 2; ++count) std::async(std::launch::async, [&] { create_file(); }).get();
   }
 
   std::optional<Client> client_;
   int file_count_ = 0;
 };
 
-TEST_F(MountCreate, AFileTakesTwoCommitsAndTwoReadsAndItsRenameOneAndTwoMore) {
-  // With one server and the longest lease, a stalled host moves no session and ends no grant.
-  client_.reset();
-  first_.reset();
-  second_.reset();
-  const TestClusterOptions options{.server_count = 1, .lease_ms = max_lease_ms};
-  start_cluster(options);
-  first_.emplace(*cluster_, "first");
-  prepare_directory();
+TEST_F(MountCreate, AFileTakesOneLookupAndThreeCommitsAndItsRenameOneMoreOfEach) {
+  restart_with_one_server();
   // The mount gets the grants of the path.
   for (int count = 0; count < 3; ++count) create_file();
-  expect_call_counts(2, 2, [&] { create_file(); });
-  expect_call_counts(3, 4, [&] {
+  expect_call_counts(3, 1, [&] { create_file(); });
+  expect_call_counts(4, 2, [&] {
     const std::string path = get_path(create_file());
     std::filesystem::rename(path, path + ".final");
   });
+}
+
+TEST_F(MountCreate, AChangeOfANewFilesAttributesTakesOneCall) {
+  restart_with_one_server();
+  for (int count = 0; count < 3; ++count) create_file();
+  expect_call_counts(6, 1, [&] {
+    const Descriptor file = open_path(get_path(make_name()), O_WRONLY | O_CREAT | O_EXCL);
+    write_text(file, "new");
+    const std::array<timespec, 2> times{{{.tv_nsec = UTIME_OMIT}, {.tv_sec = 1}}};
+    EXPECT_EQ(::futimens(file.get(), times.data()), 0);
+    EXPECT_EQ(::fchown(file.get(), user_id, user_id), 0);
+    EXPECT_EQ(::fchmod(file.get(), 0600), 0);
+  });
+}
+
+TEST_F(MountCreate, AnOpenWhoseNameIsTakenAfterItsEarlyLookupFindsThatFile) {
+  restart_with_one_server();
+  // The mount starts the lookup early only within 1 s of the contention, which a slow host can miss.
+  for (int attempt = 0; attempt < 20 && sum_counters(*cluster_, "shard.name_reserved") == 0; ++attempt) {
+    const std::string delayed_name = make_name();
+    const std::string name = make_name();
+    delay_create(delayed_name);
+    std::future<int> lock_holder = start_open(delayed_name, "session.revokes");
+    const std::uint64_t initial_count = count_calls();
+    auto inode = std::async(std::launch::async, [&] {
+      struct stat status{};
+      EXPECT_EQ(::fstat(open_path(get_path(name), O_RDONLY | O_CREAT).get(), &status), 0);
+      return status.st_ino;
+    });
+    std::ignore = wait_until([&] { return count_calls() > initial_count; }, 1s);
+    const Result<InodeReply> created = client_->call(Create{"/out/" + name});
+    second_->send_signal(SIGCONT);
+    EXPECT_EQ(lock_holder.get(), 0);
+    EXPECT_EQ(inode.get(), to_stat_number(created.value().inode));
+    cause_contention();
+  }
+  EXPECT_GT(sum_counters(*cluster_, "shard.name_reserved"), 0U);
+}
+
+TEST_F(MountCreate, TheEarlyLookupOfAFailedOpenAnswersNoLaterCall) {
+  cause_contention();
+  ASSERT_TRUE(client_->call(Chmod{"/out", 0700}));
+  run_as_user(user_id, [&] {
+    EXPECT_EQ(get_error_number(::open(get_path("name").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)),
+              EACCES);
+    ASSERT_TRUE(client_->call(Chmod{"/out", 0777}));
+    ASSERT_TRUE(client_->call(Create{"/out/name"}));
+    EXPECT_EQ(::access(get_path("name").c_str(), F_OK), 0);
+  });
+}
+
+TEST_F(MountCreate, FilesThatAreCreatedAtOnceInManyDirectoriesAreWritable) {
+  std::vector<std::future<void>> writers;
+  for (int index = 0; index < 12; ++index) {
+    writers.push_back(std::async(std::launch::async, [&, directory = std::to_string(index)] {
+      std::filesystem::create_directory(get_path(directory));
+      for (int count = 0; count < 5; ++count) {
+        const std::string name = fmt::format("{}/{}", directory, count);
+        write_path(get_path(name), name);
+        EXPECT_EQ(read_path(get_remote_path(name)), name);
+      }
+    }));
+  }
 }
 
 TEST_F(MountCreate, AFileHasItsInodeNumberAndOneKernelInodeUnderEveryName) {

@@ -133,9 +133,6 @@ void GrantTable::on_returned(HolderId holder, const GrantKey& key) {
   // A recall that is in progress ends by its acknowledgement.
   if (holding == lock->holdings.end() || holding->is_recalled) return;
   lock->holdings.erase(holding);
-  // A key cools to save recalls, and the next write needs none.
-  if (lock->state == SimpleLockState::shared && lock->holdings.empty())
-    lock->last_write_time = TimePoint::min();
 }
 
 Task<> GrantTable::wait_for_recall(GrantKey key) {
@@ -187,7 +184,9 @@ void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissi
     return;
   }
   const TimePoint time = context_.scheduler.get_time();
-  const bool is_frequent = std::exchange(lock.last_write_time, time) > time - frequent_write_interval;
+  // A key cools to save recalls, and a write in the state `shared` has needed none.
+  const bool is_frequent = std::exchange(lock.last_write_time, time) > time - frequent_write_interval &&
+                           lock.state != SimpleLockState::shared;
   lock.has_writer = false;
   if (key_count >= lock.writer_key_count) lock.writer_end = TimePoint::min();
   lock.state_end = std::max(time + cooling_duration, lock.writer_end);
