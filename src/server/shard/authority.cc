@@ -288,6 +288,8 @@ Task<> Authority::serve(UnansweredRequests::Entry entry, Request request) {
     if (std::holds_alternative<UnlinkOperation>(request.mutation.operation))
       issuer_.record_unlink(request.mutation.target.inode);
     if (space_.has_store) files_.observe_mutation(requester.peer, request.mutation);
+    // The registration then commits with the mutation at the latest.
+    if (request.sent_time) std::ignore = holders_.register_process(requester.peer);
     const MutationService::Execution execution = co_await mutations_.handle(request, entry.cancellation);
     if (!execution.result) {
       reply = WrongShard{};

@@ -184,9 +184,9 @@ void GrantTable::record_write(const GrantKey& key, KeptPermissions kept_permissi
     return;
   }
   const TimePoint time = context_.scheduler.get_time();
+  const bool is_frequent = lock.last_write_time > time - frequent_write_interval;
   // A key cools to save recalls, and a write in the state `shared` has needed none.
-  const bool is_frequent = std::exchange(lock.last_write_time, time) > time - frequent_write_interval &&
-                           lock.state != SimpleLockState::shared;
+  if (lock.state != SimpleLockState::shared) lock.last_write_time = time;
   lock.has_writer = false;
   if (key_count >= lock.writer_key_count) lock.writer_end = TimePoint::min();
   lock.state_end = std::max(time + cooling_duration, lock.writer_end);
