@@ -7,3 +7,21 @@ The target is 100,000 files/s from 2,000 mounts, or 50 on each. One machine cann
 1. With real round trips, does a mount under `fieldlock run` publish 50 files/s within the limits, and what does a file cost in the mount, the servers and the store? 320 mounts answer that, and compare
    with the 14 files/s of [the earlier run](where-the-time-goes.md).
 2. Only if they do: do 16 servers and one S3 service carry 2,000 such mounts, and what limits them first? That needs the full size.
+
+## 320 mounts
+
+Release build of 88e0e381, with the optimization profile of 0.4.1. 16 servers, 16 machines with 20 mounts each, and 4 for MinIO, each a virtual machine with 8 cores whose traffic passes through a tunnel.
+The hosts took up to 3.8 of a machine's cores, and the network tail was 31 ms. Each row is **one run**.
+
+| Run | Result |
+|---|---|
+| `--aliases --rate 16000 --duration 15`, 4 MinIO servers as one service | One machine's log shows its 1,000 files/s, with a job p50 of 340 to 590 ms and a p99 near 1 s. **The read-back never ended**, and was stopped after 140 s |
+| The same for 6 s, with one MinIO server | 14,663 files/s, or 46 on each mount. Job p50 287 ms, p99 2.8 s. All 124,373 files were read back on another machine |
+| The library's `hot-directory`, 400,000 offered for 12 s | 213,437 files/s. The earlier run had 102,000, and its collapse is gone. The busiest server thread was 75% busy |
+
+1. **The rate is there, but not the latency.** The limit is 300 ms. The best machines had a p50 of 125 ms and a p99 of 350 ms, and the worst a p50 of 1.8 s.
+2. **The mounts' processors are the limit**, while the servers were 25% to 30% busy. A file cost 3,935 µs in its mount. On one machine the mounts' threads ran for 18 s and waited 104 s for a core, in 4 s. The FUSE threads took 51% of
+   that machine, much of it polling the device, which pays only where a core is free.
+3. **Reading back overloaded the distributed MinIO.** 6,400 readers asked for the same few packs at once. One of its servers had 13,300 connections and 15 GB, and answered 429 or nothing at 40% of its processors. A single server did not.
+
+The first question was thus answered with no, so the full size was not run on this build. The runs took 42 core-hours.
