@@ -91,7 +91,7 @@ Task<std::optional<LogIndex>> Transaction::run(Contention contention) {
     } else if (!may_try_again(vote, attempt_count, contention)) {
       environment_.context.counters.record("txn.ordered");
       acquisition_ = Acquisition::ordered;
-      if (contention == Contention::stop) {
+      if (contention == Contention::stop && !is_behind_ownership_writer_) {
         allowance_.release();
         release_permits();
         co_return std::nullopt;
@@ -229,8 +229,10 @@ std::optional<Vote> Transaction::check_local_locks() {
   const bool is_blocked = environment_.barrier.is_blocked(plan_.get_workspace(), client_, locks);
   if (!plan_.get_workspace().is_complete()) return std::nullopt;
   // The other transaction may change the facts, and with them the keys to recall.
-  if (!(is_local ? local_locks_.can_apply_now(locks) : local_locks_.can_acquire(locks)))
-    return Vote::conflict;
+  if (!local_locks_.can_acquire(locks)) {
+    is_behind_ownership_writer_ = local_locks_.can_apply_now(locks);
+    if (!is_local || !is_behind_ownership_writer_) return Vote::conflict;
+  }
   if (is_blocked) return Vote::needs_recall;
   lacks_allowance_ = !allowance_.try_hold(plan_.get_quota_charges());
   if (lacks_allowance_) return Vote::conflict;

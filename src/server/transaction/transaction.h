@@ -140,6 +140,8 @@ class Transaction {
   Planner plan_;
   bool has_queued_ = false;
   bool has_cleared_barriers_ = false;
+  /// The last local conflict was only with a waiting chmod or chown, which a batch would not avoid.
+  bool is_behind_ownership_writer_ = false;
   bool may_stage_ = true;
   bool may_use_last_agent_ = true;  ///< A refusal by a last agent costs two commits, so it is asked once.
   bool is_committed_ = false;
