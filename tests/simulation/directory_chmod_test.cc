@@ -30,15 +30,17 @@ TEST_F(DirectoryChmodTest, CreatesDoNotQueueBehindIt) {
   std::size_t create_count = 0;
   std::size_t rename_count = 0;
   std::size_t chmod_count = 0;
-  std::vector<std::string> paths{"/hot/first", "/hot/second", "/hot/third", "/hot/fourth"};
-  for (const std::string& path : paths) ASSERT_TRUE(execute(client, Create{path}).result);
+  std::vector<AnyRequest> creates;
+  for (int index = 1; index <= 1000; ++index)
+    creates.emplace_back(Create{fmt::format("/hot/source{}", index)});
+  execute_concurrently(client, creates);
   client.run_after(0s, [&] {
     for (int index = 0; index < 64; ++index)
       repeat_calls(client, create_count, [&] { return Create{fmt::format("/hot/file{}", create_count)}; });
-    for (std::string& path : paths) {
+    for (int index = 0; index < 4; ++index) {
       repeat_calls(client, rename_count, [&] {
-        const std::string source = std::exchange(path, fmt::format("/hot/renamed{}", rename_count));
-        return Rename{source, path};
+        return Rename{fmt::format("/hot/source{}", rename_count),
+                      fmt::format("/hot/renamed{}", rename_count)};
       });
     }
     repeat_calls(client, chmod_count, [&] {
