@@ -28,9 +28,12 @@ The same shard is the directory's home. Other shards check the directory's mode 
 | The home reads without a lock, and the participants verify the mode | Not built. A `mkdir` on another shard would first fetch the parent's mode, which is a round trip |
 | Overtaking for all shared locks | Wrong. A shared lock of a part or of a link group permits a write, and a split reads the names under its exclusive lock |
 
-A rename to another shard must still wait, or it would starve the chmod. It is no longer delegated, because a batch only helps with a contended destination.
+A rename to another shard must still wait, or it would starve the chmod. It is no longer delegated, because a batch only helps with a contended destination, and gives the gathers a second round.
 
-In the test, 64 creators and 4 renamers run beside a loop of chmods for 0.5 simulated seconds:
+On the same machines the first change kept the rate between 195,000 and 226,000 files/s for 12 s, in one run whose hosts took up to 3.8 cores. The home shard ordered 4,580 transactions in 10 s. It delegated all of them, and
+188 of 616 gathers took a second round, which led to the second change.
+
+In a first version of the test, 64 creators and 4 renamers run beside a loop of chmods for 0.5 simulated seconds:
 
 | | Renames and chmods | Ordered transactions |
 |---|---|---|

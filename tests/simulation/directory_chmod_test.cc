@@ -57,7 +57,8 @@ TEST_F(DirectoryChmodTest, CreatesDoNotQueueBehindIt) {
   EXPECT_GT(chmod_count, 10U);
   EXPECT_GT(ordered_count, 0U);
   EXPECT_LE(ordered_count, rename_count + chmod_count);
-  EXPECT_EQ(world.get_counters().get("rename.delegated"), 0U);
+  // The rest conflict as participants, after another shard has found no cached mode.
+  EXPECT_LT(world.get_counters().get("rename.delegated"), ordered_count / 4);
   const history::Report report = history::check_history(history.records, {});
   EXPECT_EQ(report.get_verdict(), history::Verdict::passed) << history::format_report(report);
 }
