@@ -46,6 +46,8 @@ constexpr std::string_view readiness_line = "\x06\n";
 }  // namespace
 
 std::function<void()> continue_in_background() {
+  // An inherited descriptor would keep its file's locks, and its file system busy.
+  ::close_range(STDERR_FILENO + 1, ~0U, 0);
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) throw CommandError{"cannot create a pipe: " + describe_errno()};
   const Descriptor read_end{ends[0]};
@@ -64,7 +66,6 @@ std::function<void()> continue_in_background() {
   // Until then, an interrupt from the terminal also ends the child.
   return [] {
     ::setsid();
-    std::ignore = ::chdir("/");
     std::ignore = ::write(STDERR_FILENO, readiness_line.data(), readiness_line.size());
   };
 }

@@ -18,6 +18,8 @@ constexpr std::chrono::milliseconds unlimited_timeout = std::chrono::days{30};
 constexpr Duration cancellation_timeout = 200ms;
 /// The kernel restarts a wait after each handled signal. A repeat within this time continues the wait.
 constexpr Duration max_restart_delay = 1s;
+/// The same for a wait that another process has interrupted, whose repetition queues behind other work.
+constexpr Duration max_inherited_restart_delay = 30s;
 /// Above FileLockOptions::max_poll_duration.
 constexpr Duration poll_timeout = 6s;
 constexpr Duration first_deadlock_check_delay = 200ms;
@@ -377,7 +379,7 @@ void FileLockClient::restore_state(const SavedFileLocks& saved) {
     leases_.try_emplace(lease.shard, context_, calls_, lease.shard).first->second.restore_state(lease);
   for (const SavedLockWait& wait : saved.waits) {
     record_cancelled_wait({wait.file.inode, wait.file.kind, wait.owner, wait.mode, wait.start, wait.length},
-                          wait.start_time, max_restart_delay);
+                          wait.start_time, max_inherited_restart_delay);
   }
 }
 

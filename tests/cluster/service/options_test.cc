@@ -160,7 +160,9 @@ TEST_F(MountService, MountsFromFstabAndReportsErrors) {
     mount --all --fstab fstab; ls 'mount point'
     mount --all --fstab fstab; findmnt --noheadings --output VFS-OPTIONS 'mount point'
     mount -t fieldlock "$config" writable; exec 3>writable/open
-    mount -t fieldlock -o remount,max-pause-ms=25000 "$config" writable; echo remounted >&3; exec 3>&-; cat writable/open
+    (cd writable; mount -t fieldlock -o remount,max-pause-ms=25000 "$config" "$PWD")
+    echo remounted >&3; exec 3>&-; cat writable/open
+    until umount writable 2>/dev/null; do sleep 0.1; done
     umount 'mount point'
     mount -t fieldlock -o subdirectory=/absent "$config" 'mount point' 2>&1 || echo "exit code $?"
     mount -t fieldlock -o sync "$config" 'mount point' 2>&1 || echo "exit code $?"

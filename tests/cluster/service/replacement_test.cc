@@ -190,6 +190,8 @@ TEST_F(Replacement, KeepsLocksAndTheOrderOfTheirWaiters) {
   };
   auto first_waiter = std::async(std::launch::async, append_under_lock, std::cref(mount), "first");
   wait_for_waiters("awaited", 1);
+  // A repeated wait regains its position only as exactly as its delay to the server permits.
+  std::this_thread::sleep_for(2s);
   auto second_waiter = std::async(std::launch::async, append_under_lock, std::cref(other), "second");
   wait_for_waiters("awaited", 2);
 
@@ -210,7 +212,7 @@ TEST_F(Replacement, KeepsLocksAndTheOrderOfTheirWaiters) {
   EXPECT_EQ(read_text(rival), "under the lock");
 }
 
-TEST_F(Replacement, ReleasesInheritedLocksAtTheirClose) {
+TEST_F(Replacement, EndsTheLockAndTheWaitOfProcessesThatExitLater) {
   TestMount mount = start_mount("first");
   const TestMount other = start_mount("second");
   write_path(mount.get_path("file"), "");
