@@ -1,4 +1,4 @@
-# Two paths for contents in one mount
+# Replacing the mount's path for contents
 
 ## Problem
 
@@ -13,11 +13,8 @@ replaces it. But a deletion before the new path has passed the same tests would 
 | A second set of handlers | An earlier prototype did that for the file locks, and so had two copies of about 300 lines |
 | One interface, `ContentPath`, with two implementations | Chosen. `operations/` has the handlers of names, attributes and locks, and includes neither path |
 
-Seven of the interface's methods exist only for the data directory's removal records and its rules for SQLite. They have empty defaults, and go with it. State that a
-path keeps for an inode or a lock owner is opaque to the shared tables. The size corrections of `InodeRefresher` stayed in `inode_cache/`: moving them would have changed
-the order of their waits, which only racy tests cover.
-
-The directories became targets, so the build refuses an include that points upward.
+Once the store's path passed the tests, the data directory's path was deleted, and the interface with it. The size corrections, the inspection of callers other than `ExtensionGuard`,
+the recognition of SQLite and LMDB, and the servers' write lock went too. `src/mount` fell from 19,862 to about 13,700 lines, against 15,042 before the store existed.
 
 ## Opening the mount's own inodes
 
@@ -61,6 +58,28 @@ expect an `ESTALE` where the write now succeeds. The tests and the reproductions
 A create that loses a race for its name gives `ESTALE`, because the kernel would apply the reply's size to an inode that it may know. The kernel repeats the call once. With four processes on two mounts that create and
 remove one name, 2 of 283 calls lost both races, and failed. The repeated lookup could return the inode that won the first race, even if its name is gone again. That was rejected:
 the mount cannot tell whether the kernel repeats the call or has already used its repeat, so the program's next `open` could silently get a removed file.
+
+## A cluster that was started without a store
+
+`mount --data-directory DIR` must keep working on a local cluster, so its directory becomes the store. Only the servers' configuration can name a store.
+
+| Option | Result |
+|---|---|
+| A call that tells the servers a path | Rejected: a client would choose where servers erase files |
+| A default store behind a symlink | Rejected: the servers would have opened and initialized it before the mount names the directory |
+| The command stops and starts the servers | Rejected: they would get the mount's user, environment and control group |
+| It appends `[store]` to each `server.toml` and sends `SIGHUP`, and each server executes itself again | Chosen. The first mount takes 1.5 s |
+
+The first version executed at once, as after a storage error. With one server down, its shards then waited for that server. So the server stops cleanly first.
+
+## What the deletion exposed
+
+The old path had hidden three bugs of the store's path from the tests, whose fixtures had used a data directory.
+
+- A mount continued on servers that had been emptied, and gave new files the inode numbers of cached ones. Only the data directory's binding had checked the epoch. The mount now requires it.
+- A removed file that only a bind mount or an `O_PATH` descriptor kept was erased, because only open files were reported. The mount now reports every file node of the kernel, five times in a retention period,
+  and the servers reply with those that have no name. The cost with millions of nodes has not been measured.
+- [A full store discarded buffered writes](bug-full-store-discards-buffer.md).
 
 ## libfuse
 

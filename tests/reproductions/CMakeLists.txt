@@ -33,7 +33,7 @@ foreach(name append_read_write_mode fast_large_append_is_torn fsync_size_regress
              idle_client_stranded_by_membership killed_aio_writer_truncates_file lock_deadlock_across_files
              moved_shards_never_freed resume_cannot_join_hard_links reused_sequence_crash
              revoke_refused_during_stuck_change shared_read_without_faults sqlite_wal_loses_commits
-             stale_mode_after_chmod suspended_snapshot_pins_space sync_write_applies_after_eagain
+             stale_mode_after_chmod suspended_snapshot_pins_space
              try_lock_append_loses_records)
   if(name IN_LIST names)
     set_tests_properties(Reproduction.${name} PROPERTIES COST 1000)

@@ -3,14 +3,14 @@
 Steps: set the retention to 1 s. Mount A gets a dentry of a file in each way: create, mknod, lookup, link, rename and
 exchange. It also holds one file by O_PATH, and writes one file without contents after its removal. Mount B rewrites and
 removes all files. No process uses the names again.
-Expected: only the held file keeps its contents, and has B's bytes. After its close, no descriptor or content remains.
+Expected: only the held file keeps its contents, and has B's bytes. After its close, no inode remains.
 The steps are then repeated as on a kernel without FUSE_NOTIFY_PRUNE.
 """
 import os
 import subprocess
 from pathlib import Path
 
-from harness import LIBC, capture_result, check_condition, run_reproduction, wait_until
+from harness import LIBC, capture_result, check_condition, get_inode, run_reproduction, wait_until
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 CONTENT = b"contents of a removed file"
@@ -22,11 +22,6 @@ def disable_prune(deployment):
     subprocess.run(["clang++-19", "-shared", "-fPIC", Path(__file__).with_suffix(".cc"), "-o", library_path],
                    check=True)
     os.environ["LD_PRELOAD"] = str(library_path)
-
-
-def count_content_descriptors(deployment):
-    links = Path(f"/proc/{deployment.mount_processes['a'].pid}/fd").iterdir()
-    return sum(capture_result(os.readlink, link).startswith(f"{deployment.data_directory}/") for link in links)
 
 
 def check_contents(deployment, directory_name):
@@ -42,23 +37,26 @@ def check_contents(deployment, directory_name):
     assert LIBC.renameat2(AT_FDCWD, bytes(mount_a / "exchanged"), AT_FDCWD, bytes(mount_a / "node"),
                           RENAME_EXCHANGE) == 0
     held_descriptor = os.open(mount_a / "held", os.O_PATH)
-    for path in [path for path in mount_b.rglob("*") if path.is_file()]:
+    paths = [path for path in mount_b.rglob("*") if path.is_file()]
+    inodes = {get_inode(path.stat()) for path in paths}
+    for path in paths:
         path.write_bytes(CONTENT)
         path.unlink()
     os.mknod(mount_b / "empty")
+    inodes.add(get_inode((mount_b / "empty").stat()))
     with open(mount_a / "empty", "r+b", buffering=0) as file:
         (mount_b / "empty").unlink()
         file.write(b"private")
 
-    wait_until(lambda: deployment.count_content_files(CONTENT) <= 1, 20)
-    file_count = deployment.count_content_files(CONTENT)
-    check_condition(file_count == 1, f"{file_count} content files remain while one file is in use")
+    wait_until(lambda: deployment.count_inodes(*inodes) <= 1, 20)
+    file_count = deployment.count_inodes(*inodes)
+    check_condition(file_count == 1, f"{file_count} inodes remain while one file is in use")
     content = capture_result(Path(f"/proc/self/fd/{held_descriptor}").read_bytes)
     check_condition(content == CONTENT, f"the held file gives {content!r}")
     os.close(held_descriptor)
     check_condition(
-        wait_until(lambda: deployment.count_content_files(CONTENT) + count_content_descriptors(deployment) == 0, 20),
-        "contents or their descriptors remain after the last close")
+        wait_until(lambda: deployment.count_inodes(*inodes) == 0, 20),
+        "an inode remains after the last close")
     for name in "ab":
         deployment.stop_mount(name)
 

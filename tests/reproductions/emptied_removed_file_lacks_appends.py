@@ -1,14 +1,14 @@
 """An open file that was emptied, extended and removed elsewhere stays empty on a mount that was paused for long.
 
 Steps: set the retention to 1 s. Mount A has a log open. Mount B truncates it to 0, and A sees that. A is paused. B
-appends with fsync and removes the log. A resumes once the contents are deleted.
-Expected: A reads the appended bytes. With --control, A opens the log after the truncation instead of before it.
+appends with fsync and removes the log. A resumes once the inode is erased.
+Expected: the read fails with ESTALE, and does not end early. With --control, A opens the log after the truncation.
 """
 import os
 import signal
 import sys
 
-from harness import capture_result, check_condition, run_reproduction, wait_until
+from harness import capture_result, check_condition, get_inode, run_reproduction, wait_until
 
 CONTENT = b"appended record"
 
@@ -24,15 +24,16 @@ def run_steps(deployment):
     if not is_control:
         os.truncate(mount_b / "log", 0)
     assert os.pread(descriptor, 100, 0) == b""
+    inode = get_inode(os.fstat(descriptor))
     deployment.mount_processes["a"].send_signal(signal.SIGSTOP)
     with open(mount_b / "log", "ab", buffering=0) as file:
         file.write(CONTENT)
         os.fsync(file.fileno())
     os.unlink(mount_b / "log")
-    assert wait_until(lambda: deployment.count_content_files(CONTENT) == 0, 30)
+    assert wait_until(lambda: deployment.count_inodes(inode) == 0, 30)
     deployment.mount_processes["a"].send_signal(signal.SIGCONT)
     content = capture_result(os.pread, descriptor, 100, 0)
-    check_condition(content == CONTENT, f"the read gives {content!r}")
+    check_condition(content == "ESTALE", f"the read gives {content!r}")
 
 
 run_reproduction(run_steps)

@@ -42,7 +42,6 @@ def import_live_tree(deployment):
     deployment.start_cluster()
     mount_path = deployment.start_mount("a")
     process = subprocess.Popen([CLI, "import", "-q", "--data-directory", deployment.data_directory, source_path, "/i"])
-    assert wait_until(lambda: any(deployment.data_directory.glob("[0-9]*/*")), 30)
     assert wait_until(lambda: all((mount_path / "i/runs" / first_name / name).exists() for name in OLD_NAMES), 30)
     process.send_signal(signal.SIGSTOP)
     if (mount_path / "i/runs" / last_name).exists():

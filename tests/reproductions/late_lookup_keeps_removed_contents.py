@@ -12,7 +12,8 @@ import time
 
 from harness import CLI, MissedRaceError, check_condition, run_reproduction, start_process, wait_until
 
-CONTENT = b"contents of the new log"
+RECORD = b"contents of the new log"
+CONTENT = RECORD * 10000
 
 
 def append_byte(path):
@@ -42,7 +43,7 @@ def run_steps(deployment):
     locker.wait()
     for name in ("log", "log.1"):
         os.unlink(mount_b / name)
-    check_condition(wait_until(lambda: deployment.count_content_files(CONTENT) == 0, 20),
+    check_condition(wait_until(lambda: deployment.count_content_files(RECORD) == 0, 20),
                     "the contents of the removed, unused file remain after 20 retentions")
 
 

@@ -1,9 +1,10 @@
-"""On a local data directory, a mount that was paused beyond the retention loses a removed file that it has open.
+"""A mount that was paused beyond the retention loses a removed file that it has open.
 
 Steps: set content_retention_ms to 2,000. On mount A, (1) create a file with O_RDWR, write it, and close a duplicate of
 the descriptor, which publishes it; (2) open an empty file that mount B then writes and closes; (3) create and write a
 file. Pause A. Remove the files on B, and wait 6 s. Resume A, and read the descriptors.
-Expected: they have their bytes. --control pauses A for 0.5 s only.
+Expected: those whose write lease A holds have their bytes. The other has them too, or gives ESTALE.
+--control pauses A for 0.5 s only.
 """
 import os
 import signal
@@ -38,7 +39,8 @@ def run_steps(deployment):
     deployment.mount_processes["a"].send_signal(signal.SIGCONT)
     for name, descriptor in descriptors.items():
         content = capture_result(os.pread, descriptor, 100, 0)
-        check_condition(content == CONTENT, f"{name}: A read {content}")
+        may_be_erased = name == "written_elsewhere" and not IS_CONTROL
+        check_condition(content == CONTENT or (may_be_erased and content == "ESTALE"), f"{name}: A read {content}")
 
 
 run_reproduction(run_steps)

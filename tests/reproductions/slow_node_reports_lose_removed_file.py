@@ -36,7 +36,7 @@ def run_steps(deployment):
 
     for wait in [] if "--control" in sys.argv else [start_process(look_up_files, index) for index in range(8)]:
         wait()
-    (mount_a / "held").write_bytes(b"held bytes")
+    (mount_a / "held").write_bytes(b"held bytes" * 10000)
     os.open(mount_a / "held", os.O_PATH)
     deployment.stop_servers(3, 4, signal_number=signal.SIGKILL)
     if deployment.run_cli("unlink", "/held", check=False).returncode != 0:

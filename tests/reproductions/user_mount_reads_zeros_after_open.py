@@ -30,7 +30,6 @@ def prepare_user_mounts(deployment):
     os.mknod(device_directory / "fuse", stat.S_IFCHR, os.stat("/dev/fuse").st_rdev)
     os.chmod(device_directory / "fuse", 0o666)
     subprocess.run(["mount", "--bind", device_directory / "fuse", "/dev/fuse"], check=True)
-    deployment.data_directory.mkdir()
     subprocess.run(["chown", "-R", str(UID), deployment.data_directory, deployment.cluster_directory], check=True)
 
 

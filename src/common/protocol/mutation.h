@@ -175,11 +175,18 @@ struct Publication {
   /// anyway.
   bool clears_privileges = false;
   bool should_release = false;
+  /// A refusal for lack of space or quota does not end the lease. The client will repeat it with the same
+  /// changes.
+  bool can_wait_for_space = false;
 
   [[nodiscard]] bool has_ranges() const {
     return !holes.empty() || !blocks.empty() || !payload_pieces.empty();
   }
 };
+
+[[nodiscard]] constexpr bool is_lack_of_space(Status status) {
+  return status == Status::no_space || status == Status::quota_exceeded;
+}
 
 /// Ends the client's lease with `generation`, if it still lasts, and so bars all copies of its publications.
 /// Yields the number of its last committed publication, or 0 if there is none or a later lease has published.

@@ -149,7 +149,8 @@ Task<FileResult<std::uint64_t>> ContentFile::seek(std::uint64_t offset, SeekTarg
 // --- Changes
 
 bool ContentFile::has_buffer_space() const {
-  return loss_ || (!publisher_.is_full() && context_.buffered_bytes < context_.options.max_buffered_bytes);
+  return loss_ || (!lacks_space() && !publisher_.is_full() &&
+                   context_.buffered_bytes < context_.options.max_buffered_bytes);
 }
 
 FileResult<> ContentFile::check_change(std::optional<HandleId> handle, FileRange range) const {
@@ -176,6 +177,7 @@ void ContentFile::buffer_bytes(std::uint64_t offset, std::string_view bytes, con
 FileResult<> ContentFile::write(HandleId handle, std::uint64_t offset, std::string_view bytes,
                                 const WriteFences& fences) {
   FileResult<> result = check_change(handle, {offset, bytes.size()});
+  if (const auto& error = publisher_.get_space_error(); result && error) return std::unexpected(*error);
   if (result) buffer_bytes(offset, bytes, fences);
   return result;
 }

@@ -47,6 +47,8 @@ class ContentFile final : private MapSource, private PublicationObserver {
   Task<FileResult<std::uint64_t>> seek(std::uint64_t offset, SeekTarget target);
 
   [[nodiscard]] bool has_buffer_space() const;
+  /// Returns whether the buffered changes wait for space in the store or a quota. Writes fail meanwhile.
+  [[nodiscard]] bool lacks_space() const { return publisher_.get_space_error().has_value(); }
   [[nodiscard]] FileResult<> write(HandleId handle, std::uint64_t offset, std::string_view bytes,
                                    const WriteFences& fences);
   [[nodiscard]] FileResult<std::uint64_t> append(HandleId handle, std::string_view bytes,

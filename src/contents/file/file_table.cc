@@ -100,6 +100,12 @@ Task<> FileTable::dispatch_after_creations(LeaseRecall recall) {
 Task<> FileTable::wait_for_buffer_space(ContentFile& file) {
   while (!file.has_buffer_space()) {
     context_.record("file.writer_waited");
+    if (file.lacks_space()) {
+      // The write fails only if a new attempt does.
+      const Future<FileResult<>> attempt = file.flush_changes();
+      if (!co_await attempt) co_return;
+      continue;
+    }
     file.request_publication();
     const TimePoint now = context_.scheduler.get_time();
     if (context_.buffered_bytes >= context_.options.max_buffered_bytes &&

@@ -143,7 +143,11 @@ void Publisher::start_uploads(Layer& layer) {
 
 Task<> Publisher::run_upload(Layer& layer, Block block) {
   const CountGuard upload{layer.pending_upload_count, &progress_};
-  FileResult<PublishedBlock> published = co_await upload_block(context_, layer.target, std::move(block));
+  FileResult<PublishedBlock> published = co_await upload_block(context_, layer.target, block);
+  while (!published && published.error().error_number == ENOSPC && can_wait_for_space()) {
+    co_await wait_for_space(std::move(published.error()));
+    published = co_await upload_block(context_, layer.target, block);
+  }
   if (published) {
     layer.publication.blocks.push_back(std::move(*published));
   } else {

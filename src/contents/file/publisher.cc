@@ -15,6 +15,7 @@ namespace {
 constexpr std::size_t max_layer_chunk_count = max_publication_chunk_count - 8;
 constexpr std::size_t max_layer_run_count = max_publication_range_count / 2;
 constexpr std::size_t max_layer_count = 64;
+constexpr Duration space_retry_interval = 500ms;
 /// While this many publications are in progress, a layer takes more blocks, so that commits do not limit the
 /// rate of a stream.
 constexpr std::size_t long_queue_layer_count = 4;
@@ -167,6 +168,23 @@ Publisher::Segment Publisher::find_segment(FileRange range) const {
   return segment;
 }
 
+bool Publisher::can_wait_for_space() const {
+  return !is_release_due_ && context_.buffered_bytes < context_.options.max_buffered_bytes;
+}
+
+// Programs read their own writes after such an error, as SQLite does with its journal for the rollback.
+Task<> Publisher::wait_for_space(FileError error) {
+  context_.record("file.space_awaited");
+  const auto fail_flushes = [&](Layer& layer) {
+    for (const auto& flush : std::exchange(layer.flushes, {})) flush.set(std::unexpected(error));
+  };
+  std::ranges::for_each(layers_, fail_flushes);
+  if (open_layer_) fail_flushes(*open_layer_);
+  space_error_ = std::move(error);
+  context_.buffer_waiters.notify_all();
+  co_await sleep_for(context_.scheduler, space_retry_interval);
+}
+
 Task<> Publisher::commit_layers() {
   // The caller may be in the middle of a change, and the observer must not run then.
   co_await sleep_for(context_.scheduler, 0s);
@@ -180,11 +198,16 @@ Task<> Publisher::commit_layers() {
     Result<std::uint64_t> version;
     if (!layer.failure) {
       layer.publication.should_release = should_release;
+      layer.publication.can_wait_for_space = can_wait_for_space();
       CallOptions options{.credentials = credentials_};
       options.lock_fences.assign(layer.fences.begin(), layer.fences.end());
       is_committing_ = true;
       version = co_await context_.change_contents(inode_, layer.publication, std::move(options));
       is_committing_ = false;
+      if (!version && layer.publication.can_wait_for_space && is_lack_of_space(version.error().status)) {
+        co_await wait_for_space(convert_error(version.error()).error());
+        continue;
+      }
       if (!version) layer.failure = describe_lost_changes(inode_, version.error());
     }
     if (layer.failure) co_return observer_.handle_publication_failure(auto(*layer.failure));
@@ -220,6 +243,7 @@ void Publisher::apply_first_layer(std::uint64_t version) {
   }
   for (const Future<FileResult<>>& flush : layer.flushes) flush.set({});
   const std::int64_t mtime_ns = layer.mtime_ns;
+  space_error_.reset();
   update_charge(layer, 0);
   layers_.pop_front();
   --prepared_count_;
@@ -235,6 +259,7 @@ void Publisher::stop(const FileError& error) {
   upload_tasks_.cancel_all();
   timer_.cancel();
   is_seal_due_ = is_release_due_ = false;
+  space_error_.reset();
   if (open_layer_) layers_.push_back(*std::exchange(open_layer_, std::nullopt));
   for (Layer& layer : layers_) {
     for (const Future<FileResult<>>& flush : layer.flushes) flush.set(std::unexpected(error));

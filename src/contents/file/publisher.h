@@ -57,7 +57,7 @@ class Publisher {
 
   /// Starts the publication of all changes so far. Small ones join each other until earlier commits end.
   void request_publication();
-  /// Does that too. The future is set once these changes are committed or lost.
+  /// Does that too. The future is set once these changes are committed, lost or refused for lack of space.
   [[nodiscard]] Future<FileResult<>> flush();
   /// No change may follow. The last publication releases the write lock.
   void release();
@@ -71,6 +71,9 @@ class Publisher {
   /// Returns whether a publication or a release may have applied without this client's knowledge.
   [[nodiscard]] bool is_committing() const { return is_committing_; }
   [[nodiscard]] bool is_full() const;
+  /// Is set while the latest attempt has failed with ENOSPC or EDQUOT. The changes stay, and the attempts
+  /// continue.
+  [[nodiscard]] const std::optional<FileError>& get_space_error() const { return space_error_; }
 
  private:
   struct Layer {
@@ -110,6 +113,11 @@ class Publisher {
   void start_uploads(Layer& layer);
   Task<> run_upload(Layer& layer, Block block);
 
+  /// Otherwise a lack of space loses the changes.
+  [[nodiscard]] bool can_wait_for_space() const;
+  /// Fails the flushes with `error`, and yields when the next attempt is due.
+  Task<> wait_for_space(FileError error);
+
   Task<> commit_layers();
   void apply_first_layer(std::uint64_t version);
 
@@ -126,6 +134,7 @@ class Publisher {
   bool is_seal_due_ = false;
   bool is_release_due_ = false;
   bool is_committing_ = false;
+  std::optional<FileError> space_error_;
   Timer timer_;
   std::deque<Layer> layers_;        ///< The sealed ones, oldest first.
   std::size_t prepared_count_ = 0;  ///< The leading ones that have their numbers.

@@ -116,13 +116,12 @@ void set_lock(const Request& request, const FileLock& lock, std::uint64_t handle
   wait_for_previous_owner(request, lock, handle);
   StorePath& contents = *file_system.contents;
   // The upgrade of an flock releases it too.
-  if (file_system.lock_owners.has_owner(lock) &&
-      (lock.mode != FileLockMode::exclusive || lock.kind == FileLockKind::flock)) {
-    contents.publish_writes(request, handle);
-  }
+  const bool is_release = file_system.lock_owners.has_owner(lock) &&
+                          (lock.mode != FileLockMode::exclusive || lock.kind == FileLockKind::flock);
+  const bool lacks_space = is_release && !contents.publish_writes(request, handle);
   const bool has_lost_writes =
       lock.mode == FileLockMode::unlocked &&
-      file_system.lock_owners.take_write_error(lock, contents.get_error_count(handle));
+      (file_system.lock_owners.take_write_error(lock, contents.get_error_count(handle)) || lacks_space);
   if (lock.mode != FileLockMode::unlocked) {
     if (file_system.lock_owners.has_lost_locks(lock)) throw_errno(EIO);
     file_system.lock_owners.add_owner(lock, handle);

@@ -39,6 +39,8 @@ void reply_with_state(const Request& request, InodeId inode, std::optional<std::
   const bool is_erased = has_status(reply, Status::stale);
   Attributes attributes =
       is_erased ? get_reported_attributes(request, inode) : check_result(reply).attributes;
+  // The servers erase a file with contents only after its retention, during which others may have changed it.
+  if (is_erased && attributes.size->summary != ContentSummary{}) throw_errno(ESTALE);
   if (is_erased) mark_as_orphan(attributes);
   const FileCaller caller{request};
   if (request.is_from_refresher()) {

@@ -149,8 +149,9 @@ void StorePath::prepare_change(const Request& request, InodeId inode) {
 }
 
 // After a timeout, the next holder's refresh asks this mount to publish.
-void StorePath::publish_writes(const Request& request, std::uint64_t handle) {
-  std::ignore = get_handle(handle).file->get_pages().publish_changes(FileCaller{request});
+bool StorePath::publish_writes(const Request& request, std::uint64_t handle) {
+  const auto result = get_handle(handle).file->get_pages().publish_changes(FileCaller{request});
+  return result || (result.error().error_number != ENOSPC && result.error().error_number != EDQUOT);
 }
 
 void StorePath::refresh_contents(const Request& request, const FileLock& lock, std::uint64_t handle) {

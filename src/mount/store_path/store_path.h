@@ -85,8 +85,9 @@ class StorePath {
     return get_handle(handle).file->get_error_count();
   }
   [[nodiscard]] bool is_writable(std::uint64_t handle) { return get_handle(handle).is_writable; }
-  /// Precedes the release of a range. It throws nothing: any loss raises the error count.
-  void publish_writes(const Request& request, std::uint64_t handle);
+  /// Precedes the release of a range. It throws nothing: any loss raises the error count. Returns false
+  /// if the writes wait for space.
+  bool publish_writes(const Request& request, std::uint64_t handle);
   /// Follows the acquisition of `lock`, and makes the writes of other mounts visible.
   void refresh_contents(const Request& request, const FileLock& lock, std::uint64_t handle);
 

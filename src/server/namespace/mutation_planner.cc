@@ -51,7 +51,8 @@ std::optional<MutationResult> MutationPlanner::plan() {
   planner_.discard_changes();
   if (is_on_wrong_shard_) return std::nullopt;
   if (const Publication* publication = find_publication(mutation_.operation);
-      publication != nullptr && status != Status::retry)
+      publication != nullptr && status != Status::retry &&
+      !(publication->can_wait_for_space && is_lack_of_space(status)))
     end_refused_lease(*this, *publication);
   if (lost_fence_ != nullptr)
     return MutationResult{.status = status, .inode = lost_fence_->inode, .token = lost_fence_->token};

@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -196,13 +197,19 @@ OrError<> run_server(const std::filesystem::path& config_path) {
                        format_address(config->client_listen_address),
                        format_address(config->peer_listen_address)));
   StorageRecovery recovery{config_path};
-  return run_node(*config, *stored_map, *tls, std::move(*sockets), *data_directory, recovery, [&] {
-    if (const auto changed = read_server_config(config_path); changed && changed->store && !config->store) {
-      log_info("restarting with the new content store");
-      recovery.restart_process();
-    }
-    reload_credentials(config_path, *config, *tls);
-  });
+  std::atomic<bool> has_new_store = false;
+  OrError<> result =
+      run_node(*config, *stored_map, *tls, std::move(*sockets), *data_directory, recovery, [&] {
+        if (const auto changed = read_server_config(config_path);
+            !changed || !changed->store || config->store)
+          return reload_credentials(config_path, *config, *tls);
+        if (has_new_store.exchange(true)) return;
+        log_info("restarting with the new content store");
+        // After a clean stop, the shards need no server that is down.
+        kill(getpid(), SIGTERM);
+      });
+  if (result && has_new_store) recovery.restart_process();
+  return result;
 }
 
 }  // namespace fieldlock

@@ -57,15 +57,13 @@ StorageRecovery::~StorageRecovery() {
 }
 
 void StorageRecovery::restart_process() {
-  if (!is_restarting_.exchange(true)) {
-    exit_if_shutting_down();
-    wakeup_.release();
-  }
+  if (!is_restarting_.exchange(true)) wakeup_.release();
   wait_for_exec();
 }
 
 void StorageRecovery::handle_damage(std::string_view message) {
   if (!is_restarting_) log_error(fmt::format("{}; restarting", message));
+  exit_if_shutting_down();
   restart_process();
 }
 

@@ -25,7 +25,7 @@ class StorageRecovery final : public StorageFailureHandler {
   /// From now on, a write that waits for space ends the process.
   void begin_shutdown() { is_shutting_down_ = true; }
 
-  /// Executes the program again, as after damage.
+  /// Executes the program again.
   [[noreturn]] void restart_process();
 
   [[noreturn]] void handle_damage(std::string_view message) override;

@@ -121,20 +121,6 @@ long write_string(WriteFunction write, const Descriptor& file, std::string text,
   return write({file.get(), {&buffer, 1}, static_cast<std::uint64_t>(offset), flags});
 }
 
-/// Returns whether the kernel adds a write through `mount` to `write_bytes` of the calling thread.
-bool has_write_accounting(const TestMount& mount) {
-  const auto read_counter = [] {
-    std::ifstream counters{"/proc/thread-self/io"};
-    for (std::string line; std::getline(counters, line);) {
-      if (line.starts_with("write_bytes:")) return line;
-    }
-    return std::string{};
-  };
-  const std::string initial_counter = read_counter();
-  write_path(mount.get_path("accounted"), "text");
-  return read_counter() != initial_counter;
-}
-
 struct Interface {
   const char* name;
   WriteFunction write;
@@ -146,10 +132,6 @@ class MountAppends : public Mount, public testing::WithParamInterface<Interface>
   void SetUp() override {
     Mount::SetUp();
     if (is_io_uring() && !Ring{}.is_open()) GTEST_SKIP() << "io_uring is disabled";
-  }
-  void TearDown() override {
-    if (!is_io_uring() || !first_) return;
-    for (TestMount* mount : {&*first_, &*second_}) mount->allow_diagnostics("fieldlock: refused a write");
   }
 
   [[nodiscard]] static bool is_io_uring() { return GetParam().write == write_by_io_uring; }
@@ -171,11 +153,6 @@ TEST_P(MountAppends, AnAppendByFlagNeverOverwritesAnotherMountsBytes) {
   for (int round = 0; round < 3; ++round) {
     append_elsewhere("BBB");
     expected += "BBB";
-    if (is_io_uring()) {
-      ASSERT_EQ(write_at(file, "a", 0, RWF_APPEND), -ESTALE);
-      ASSERT_EQ(read_log(), expected);
-      ASSERT_EQ(::lseek(file.get(), 0, SEEK_END), expected.size());
-    }
     for (int index = 0; index < 2; ++index) ASSERT_EQ(write_at(file, "a", 0, RWF_APPEND), 1);
     expected += "aa";
     ASSERT_EQ(read_log(), expected);
@@ -189,12 +166,6 @@ TEST_P(MountAppends, OverwritesAndDisjointRangesKeepTheirOffsets) {
   const Descriptor second = open_log(*second_, O_WRONLY);
   ASSERT_EQ(write_at(first, make_block('x'), 0), block_bytes);
   ASSERT_EQ(write_at(second, make_block('c'), 2 * block_bytes), block_bytes);
-  // This offset is the kernel's size of the file, so the request equals that of an RWF_APPEND.
-  if (is_io_uring()) {
-    ASSERT_EQ(write_at(first, make_block('b'), block_bytes), -ESTALE);
-    ASSERT_TRUE(read_log() == make_block('x') + make_block('\0') + make_block('c'));
-    ASSERT_EQ(stat_path(first_->get_path("log")).st_size, 3 * block_bytes);
-  }
   ASSERT_EQ(write_at(first, make_block('b'), block_bytes), block_bytes);
   ASSERT_EQ(write_at(first, make_block('a'), 0), block_bytes);
   EXPECT_TRUE(read_log() == make_block('a') + make_block('b') + make_block('c'));
@@ -203,16 +174,11 @@ TEST_P(MountAppends, OverwritesAndDisjointRangesKeepTheirOffsets) {
 TEST_P(MountAppends, AnAppendByFlagNeverLandsInSpaceThatAnotherMountHasReserved) {
   const Descriptor file = open_log(*first_, O_WRONLY);
   ASSERT_EQ(::truncate(second_->get_path("log").c_str(), 4), 0);
-  if (is_io_uring()) {
-    ASSERT_EQ(write_at(file, "a", 0, RWF_APPEND), -ESTALE);
-    ASSERT_EQ(stat_path(first_->get_path("log")).st_size, 4);
-  }
   ASSERT_EQ(write_at(file, "a", 0, RWF_APPEND), 1);
   EXPECT_EQ(read_log(), std::string(4, '\0') + "a");
 }
 
 TEST_P(MountAppends, AReadAfterAnAppendByFlagShowsItOnlyAtTheTrueEnd) {
-  if (is_io_uring()) GTEST_SKIP() << "such an append is refused";
   const Descriptor file = open_log(*first_, O_RDWR);
   const Descriptor reader = open_path(first_->get_path("log"), O_RDONLY);
   for (off_t offset = 0; offset < 100; offset += 2) {
@@ -255,12 +221,12 @@ TEST_P(MountAppends, TheFlagThatCancelsAppendModeNeverAppends) {
   ASSERT_EQ(write_at(file, "aaa", 0), 3);
   const long result = write_at(file, "b", 1, no_append_flag);
   if (result == -EOPNOTSUPP) GTEST_SKIP() << "the kernel lacks RWF_NOAPPEND";
-  EXPECT_EQ(result, is_io_uring() ? -ESTALE : 1);
-  EXPECT_EQ(read_log(), is_io_uring() ? "aaa" : "aba");
+  EXPECT_EQ(result, 1);
+  EXPECT_EQ(read_log(), "aba");
   // This offset is the kernel's size of the file.
   append_elsewhere("BBB");
-  EXPECT_EQ(write_at(file, "c", 3, no_append_flag), is_io_uring() ? -ESTALE : 1);
-  EXPECT_EQ(read_log(), is_io_uring() ? "aaaBBB" : "abacBB");
+  EXPECT_EQ(write_at(file, "c", 3, no_append_flag), 1);
+  EXPECT_EQ(read_log(), "abacBB");
 }
 
 TEST_P(MountAppends, AppendsOfManyBuffersStayWholeBesideStats) {
@@ -271,35 +237,18 @@ TEST_P(MountAppends, AppendsOfManyBuffersStayWholeBesideStats) {
   start_cluster({.lease_ms = 10'000});
   first_.emplace(*cluster_, "first");
   second_.emplace(*cluster_, "second");
-  if (is_io_uring() && !has_write_accounting(*first_))
-    GTEST_SKIP() << "the kernel shows no bounds of an io_uring write without write_bytes in /proc/TID/io";
   constexpr std::size_t buffer_count = 1024;
   constexpr std::size_t min_transfer_count = 10;
-  constexpr std::size_t max_racing_refusal_count = 3;
   for (const int open_flags : {append_flags, O_WRONLY}) {
     write_path(first_->get_path("log"), "");
-    // A refused append succeeds only if the other mount appends nothing between its lseek and its write.
-    std::atomic<char> refused_letter = 0;
     std::atomic<char> last_letter = 0;
     std::atomic<std::size_t> transfer_count = 0;
     const auto append_records = [&](const TestMount* mount, char letter) {
       const Descriptor log = open_log(*mount, open_flags);
       const std::vector<iovec> buffers(buffer_count, iovec{&letter, 1});
       std::size_t record_count = 0;
-      std::size_t refusal_count = 0;
       while (transfer_count < min_transfer_count) {
-        if (const char refused = refused_letter; refused != 0 && refused != letter) {
-          std::this_thread::sleep_for(std::chrono::milliseconds{1});
-          continue;
-        }
         const long result = GetParam().write({log.get(), buffers, 0, RWF_APPEND});
-        if (result == -ESTALE && is_io_uring() && open_flags == O_WRONLY) {
-          if (++refusal_count >= max_racing_refusal_count) refused_letter = letter;
-          ::lseek(log.get(), 0, SEEK_END);
-          continue;
-        }
-        refusal_count = 0;
-        if (refused_letter == letter) refused_letter = 0;
         EXPECT_EQ(result, buffer_count);
         if (std::cmp_not_equal(result, buffer_count)) transfer_count = min_transfer_count;
         ++record_count;

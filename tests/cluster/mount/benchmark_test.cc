@@ -78,11 +78,11 @@ TEST_F(MountBenchmark, TwoGeneratorsPublishAndCompareFilesWhileAServerCrashes) {
 TEST_F(MountBenchmark, DamagedContentsAreAViolation) {
   ChildProcess generator{make_command({first_->get_root(), second_->get_root()})};
   ASSERT_TRUE(wait_until([&] {
-    for (const std::filesystem::path& path : list_written_files()) {
-      const Descriptor file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
-      if (::write(file.get(), "damage", 6) == 6 && ::fsync(file.get()) == 0) return true;
-    }
-    return false;
+    // A writer may still have some of them open.
+    return std::ranges::count_if(list_written_files(), [](const std::filesystem::path& path) {
+             const Descriptor file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
+             return ::write(file.get(), "damage", 6) == 6 && ::fsync(file.get()) == 0;
+           }) >= 10;
   }));
   const CommandResult result = generator.wait_for_exit();
   EXPECT_EQ(result.exit_code, 1);

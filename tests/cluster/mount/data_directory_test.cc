@@ -23,7 +23,7 @@ class DataDirectoryTest : public testing::Test {
     if (!can_mount_fuse()) GTEST_SKIP() << "needs /dev/fuse and the right to mount";
   }
 
-  /// The servers have it as an object.
+  /// It is too large for an inode or a pack.
   const std::string block_ = std::string(300'000, 'x');
   TestCluster cluster_;
   fs::path root_ = cluster_.get_temporary_directory();
@@ -90,7 +90,7 @@ TEST_F(DataDirectoryTest, AMountOfEmptiedServersTouchesNoFile) {
   TestMount mount{cluster_, "mount"};
   write_path(mount.get_path("file"), "original");
   const InodeId inode = read_inode(mount.get_path("file"));
-  const Descriptor file = open_path(mount.get_path("file"), O_WRONLY);
+  const Descriptor file = open_path(mount.get_path("file"), O_PATH);
   mount.send_signal(SIGSTOP);
   cluster_.kill_servers({0, 1, 2});
   for (const std::uint32_t server : {0, 1, 2}) {
@@ -102,7 +102,7 @@ TEST_F(DataDirectoryTest, AMountOfEmptiedServersTouchesNoFile) {
   ASSERT_EQ(take_value(client.call(Create{"/other"})).inode, inode);
   mount.send_signal(SIGCONT);
   EXPECT_EQ(try_read_path(mount.get_path("other")), "EACCES");
-  EXPECT_TRUE(::write(file.get(), "replaced", 8) < 0 || ::fsync(file.get()) < 0);
+  EXPECT_THROW(write_path(fmt::format("/proc/self/fd/{}", file.get()), "replaced"), std::system_error);
   EXPECT_EQ(take_value(client.stat("/other")).attributes.size->size, 0);
   mount.stop_process(SIGKILL);
 }

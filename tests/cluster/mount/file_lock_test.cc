@@ -128,6 +128,7 @@ TEST_F(FileLockMount, APausedHolderGetsEioUntilItUnlocks) {
   const Descriptor waiter = open_file(second_);
   ASSERT_EQ(set_range_lock(holder, F_SETLK, F_WRLCK), 0);
   write_text(holder, "old");
+  ASSERT_EQ(::fsync(holder.get()), 0);
   first_->send_signal(SIGSTOP);
   EXPECT_EQ(set_range_lock(waiter, F_SETLKW, F_WRLCK), 0);
   write_text(waiter, "new");
@@ -165,9 +166,11 @@ TEST_F(FileLockMount, AProcessThatHasLostALockCannotChangeTheFileThroughAnotherD
   EXPECT_EQ(get_error_number(::fsync(other.get())), EIO);
   EXPECT_EQ(read_path(second_->get_path("file")), "new");
 
-  // Another process and a descriptor with a lock of its own are not affected.
+  // Another process is not affected. This one continues once it has released the lost lock.
   EXPECT_EQ((ChildProcess{{"/usr/bin/truncate", "--size=2", path}}.wait_for_exit(60s).exit_code), 0);
   ASSERT_EQ(set_flock(other, LOCK_EX), 0);
+  EXPECT_EQ(get_error_number(::ftruncate(other.get(), 1)), EIO);
+  EXPECT_EQ(set_flock(holder, LOCK_UN), EIO);
   EXPECT_EQ(get_error_number(::ftruncate(other.get(), 1)), 0);
   EXPECT_EQ(read_path(second_->get_path("file")), "n");
 }
@@ -203,8 +206,7 @@ TEST_F(FileLockMount, ATruncationSucceedsWhileAnotherThreadLocksAndUnlocks) {
 }
 
 // The reproduction lost_lock_drops_other_mapped_stores.
-TEST_F(FileLockMount, ALostLockRefusesStoresOnlyIfItsHolderMayWriteAndTheUnlockReportsThat) {
-  first_->allow_diagnostics("fieldlock: unpublished writes");
+TEST_F(FileLockMount, ALostRangeLockRefusesWritesAndALostSharedFlockNoStores) {
   write_path(second_->get_path("file"), "0");
   const Descriptor reader = open_file(first_, O_RDONLY);
   const Descriptor lost_writer = open_file(first_);
@@ -216,8 +218,8 @@ TEST_F(FileLockMount, ALostLockRefusesStoresOnlyIfItsHolderMayWriteAndTheUnlockR
   auto* byte = static_cast<char*>(::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, writer.get(), 0));
   ASSERT_NE(byte, MAP_FAILED);
   ASSERT_EQ(set_flock(writer, LOCK_EX), 0);
-  *byte = '2';
-  EXPECT_EQ(set_flock(writer, LOCK_UN), EIO);
+  EXPECT_EQ(get_error_number(::pwrite(writer.get(), "2", 1, 0)), EIO);
+  EXPECT_EQ(set_flock(writer, LOCK_UN), 0);
   EXPECT_EQ(read_path(second_->get_path("file")), "1");
 
   EXPECT_EQ(set_range_lock(lost_writer, F_OFD_SETLK, F_UNLCK), EIO);

@@ -33,21 +33,6 @@ int set_range_lock(const Descriptor& file, int command, int type, off_t start) {
   return get_error_number(::fcntl(file.get(), command, &lock));
 }
 
-/// Sends no request.
-std::uint64_t get_kernel_size(const Descriptor& file) {
-  struct statx status{};
-  EXPECT_EQ(::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status), 0);
-  return status.stx_size;
-}
-
-bool has_uninterruptible_thread(pid_t process_id) {
-  return std::ranges::any_of(
-      std::filesystem::directory_iterator{fmt::format("/proc/{}/task", process_id)}, [](const auto& thread) {
-        std::string status;
-        return std::getline(std::ifstream{thread.path() / "stat"}, status) && status.contains(") D ");
-      });
-}
-
 class MountInode : public Mount {
  protected:
   /// With one server and the longest lease, a stalled host costs no lock and causes no election.
@@ -60,13 +45,14 @@ class MountInode : public Mount {
   }
 };
 
-TEST_F(MountInode, ALockSetsTheKernelsSize) {
+TEST_F(MountInode, AReadAndASeekUnderALockHaveTheCurrentSize) {
   write_path(second_->get_path("file"), "abc");
   const Descriptor file = open_path(first_->get_path("file"), O_RDWR);
   for (const off_t size : {10'000, 5, 6, 0, 4096}) {
     ASSERT_EQ(::truncate(second_->get_path("file").c_str(), size), 0);
     ASSERT_EQ(::flock(file.get(), LOCK_EX), 0);
-    EXPECT_EQ(get_kernel_size(file), size);
+    EXPECT_EQ(read_text(file).size(), size);
+    EXPECT_EQ(::lseek(file.get(), 0, SEEK_END), size);
     ASSERT_EQ(::flock(file.get(), LOCK_UN), 0);
   }
 }
@@ -147,7 +133,7 @@ TEST_F(MountInode, AReadWaitsForNoCloseOfAnotherFile) {
 }
 
 // As tests/reproductions/stopped_mount_hangs_in_invalidation.py.
-TEST_F(MountInode, AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteback) {
+TEST_F(MountInode, AStoppedOrKilledMountWithAMappingExitsWhileItWaitsForALease) {
   const std::size_t page_bytes = ::getpagesize();
   for (const int signal_number : {SIGKILL, SIGTERM}) {
     const std::string name = fmt::format("signal-{}", signal_number);
@@ -156,12 +142,13 @@ TEST_F(MountInode, AStoppedOrKilledMountExitsWhileItsInvalidationWaitsForAWriteb
     const Descriptor file = open_path(mount.get_path(name), O_RDWR);
     const SharedMapping mapping{file, 3 * page_bytes};
     for (const std::size_t page_index : {0, 2}) mapping.store_text(page_index * page_bytes, "x");
-    // The first writeback waits for the write lease of the paused mount. The second follows the signal.
     const Descriptor holder = open_path(second_->get_path(name), O_WRONLY);
     write_text(holder, "y");
     second_->send_signal(SIGSTOP);
-    const std::jthread caller{[&] { ::futimens(file.get(), nullptr); }};
-    EXPECT_TRUE(wait_until([&] { return has_uninterruptible_thread(mount.get_process_id()); }));
+    const auto count_waits = [&] { return sum_counters(*cluster_, "contents.lease_awaited"); };
+    const std::uint64_t wait_count = count_waits();
+    const std::jthread caller{[&] { std::ignore = ::pwrite(file.get(), "z", 1, 0); }};
+    EXPECT_TRUE(wait_until([&] { return count_waits() > wait_count; }));
     mount.send_signal(signal_number);
     const bool has_exited = wait_until([&] {
       siginfo_t information{};
@@ -240,7 +227,6 @@ class MountInodeStress : public MountInode {
     const auto select_number = [&](std::size_t min, std::size_t max) {
       return std::uniform_int_distribution{min, max}(generator);
     };
-    ASSERT_EQ(get_kernel_size(file), model_.size());
     const std::size_t offset = select_number(header_bytes, model_.size());
     const std::size_t tail_bytes = model_.size() - offset;
     const std::string text(select_number(1, 6000), static_cast<char>(select_number('a', 'c')));

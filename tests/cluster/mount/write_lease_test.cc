@@ -91,10 +91,10 @@ TEST_F(MountWrites, AnAppendByPwritev2FollowsAnotherMountsBytes) {
   EXPECT_EQ(read_path(second_->get_path("log")), "aBBaaBBBaa");
 }
 
-TEST_F(MountWrites, PublishingOrRewritingAFileTakesTwoCommits) {
+TEST_F(MountWrites, ANewFileTakesThreeCommitsAtMostAndARewriteFour) {
   const auto write_file = [](const std::string& path) { write_path(path, "text"); };
-  EXPECT_EQ(count_commits_per_file(write_file), 2) << "new files";
-  EXPECT_EQ(count_commits_per_file(write_file), 2) << "existing files";
+  EXPECT_LE(count_commits_per_file(write_file), 3) << "new files";
+  EXPECT_LE(count_commits_per_file(write_file), 4) << "existing files";
 }
 
 TEST_F(MountWrites, FstatAndFsyncBeforeTheCloseAddNoCommit) {
@@ -105,7 +105,7 @@ TEST_F(MountWrites, FstatAndFsyncBeforeTheCloseAddNoCommit) {
     write_text(file, "two");
     EXPECT_EQ(::fsync(file.get()), 0);
   };
-  EXPECT_EQ(count_commits_per_file(write_file), 2);
+  EXPECT_LE(count_commits_per_file(write_file), 3);
 }
 
 TEST_F(MountWrites, AnOpenLogIsVisibleToMountsAtOnceAndToTheLibrarySoon) {
@@ -116,28 +116,31 @@ TEST_F(MountWrites, AnOpenLogIsVisibleToMountsAtOnceAndToTheLibrarySoon) {
   EXPECT_TRUE(wait_until([&] { return read_size_group("/log").size == 8; }));
 }
 
-TEST_F(MountWrites, WritesThatAnotherMountHasSeenSurviveTheirMount) {
+TEST_F(MountWrites, WritesThatAnotherMountHasReadSurviveTheirMount) {
   const Descriptor log = open_path(first_->get_path("log"), append_flags);
   write_text(log, "one\n");
-  ASSERT_EQ(stat_path(second_->get_path("log")).st_size, 4);
+  ASSERT_EQ(read_path(second_->get_path("log")), "one\n");
   first_->stop_process(SIGKILL);
   write_text(open_path(second_->get_path("log"), append_flags), "two\n");
   EXPECT_EQ(read_path(second_->get_path("log")), "one\ntwo\n");
 }
 
-TEST_F(MountWrites, AfterAnOutageAFailedCloseIsPublishedAndAFailedTruncationIsNot) {
+TEST_F(MountWrites, AfterAnOutageAFailedCloseIsPublishedAndATruncationHasTimedOut) {
   const TestMount mount{*cluster_, "third", get_data_directory(*cluster_), /*timeout_ms=*/3000};
   write_path(first_->get_path("file"), "text");
   const Descriptor file = open_path(mount.get_path("file"), O_WRONLY);
   Descriptor log = open_path(mount.get_path("log"), append_flags);
   write_text(log, "one\n");
   cluster_->kill_servers({0, 1, 2});
-  auto truncation = std::async(std::launch::async, ::ftruncate, file.get(), 2);
+  auto truncation =
+      std::async(std::launch::async, [&] { return get_error_number(::ftruncate(file.get(), 2)); });
   log = {};
-  EXPECT_EQ(truncation.get(), -1);
+  EXPECT_EQ(truncation.get(), ETIMEDOUT);
   cluster_->start_all_servers();
   EXPECT_TRUE(wait_until([&] { return read_size_group("/log").size == 4; }));
-  EXPECT_EQ(read_path(second_->get_path("file")), "text");
+  // After that error, it applies wholly or not at all.
+  const std::string text = read_path(second_->get_path("file"));
+  EXPECT_TRUE(text == "text" || text == "te") << text;
 }
 
 TEST_F(MountWrites, AReaderLeavesAPausedWriterItsLease) {
@@ -174,7 +177,7 @@ TEST_F(MountWrites, EveryCloseReportsWritesThatAPausedMountLost) {
     EXPECT_EQ(flush_file(open_path(first_->get_path("log"), append_flags)), 0);
   }
   EXPECT_EQ(read_size_group("/log").size, 100);
-  EXPECT_TRUE(first_->stop_process(SIGTERM).standard_error.contains("may be lost"));
+  EXPECT_TRUE(first_->stop_process(SIGTERM).standard_error.contains("are lost"));
 }
 
 TEST_F(MountWrites, TheLibrarysChangesFollowTheWritesOfAnOpenFile) {

@@ -424,15 +424,39 @@ TEST(FileScenarioTest, ADeniedUploadWaitsUntilTheStoreAcceptsIt) {
   EXPECT_EQ(scenario.read_published(writer.inode), make_bytes(100'000));
 }
 
-TEST(FileScenarioTest, AFullStoreFailsTheFlushAndKeepsThePublishedBytes) {
-  FileScenario scenario;
-  const OpenFile writer = scenario.create_with("old");
-  scenario.bucket.faults.is_full = true;
-  EXPECT_TRUE(scenario.call(writer, &OpenFile::write, 0, make_bytes(100'000)));
-  EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::flush)), ENOSPC);
-  EXPECT_EQ(scenario.read_all(writer).value(), "old");
-  scenario.world.run_for(1s);
-  EXPECT_FALSE(scenario.get_size_group(writer.inode).summary.has_writer);
+// See the script disk_error_keeps_sqlite_rollback_applied. The smaller write needs a pack, and the larger a
+// block.
+TEST(FileScenarioTest, AFullStoreFailsFlushesAndWritesButKeepsTheBufferUntilItHasSpace) {
+  for (const std::size_t size : {10'000, 100'000}) {
+    FileScenario scenario;
+    const OpenFile writer = scenario.create_with("old");
+    scenario.bucket.faults.is_full = true;
+    EXPECT_TRUE(scenario.call(writer, &OpenFile::write, 0, make_bytes(size)));
+    scenario.world.run_for(10s);
+    EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::flush)), ENOSPC);
+    EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::write, 0, std::string{"refused"})), ENOSPC);
+    EXPECT_TRUE(scenario.read_all(writer).value() == make_bytes(size));
+    EXPECT_EQ(scenario.read_published(writer.inode), "old");
+    scenario.bucket.faults.is_full = false;
+    EXPECT_TRUE(scenario.call(writer, &OpenFile::write, size, std::string{"end"}));
+    EXPECT_TRUE(scenario.call(writer, &OpenFile::flush));
+    EXPECT_TRUE(scenario.read_published(writer.inode) == make_bytes(size) + "end");
+  }
+}
+
+TEST(FileScenarioTest, TheLastCloseOnAFullStoreFailsAndKeepsThePublishedBytes) {
+  for (const std::size_t size : {10'000, 100'000}) {
+    FileScenario scenario;
+    const OpenFile writer = scenario.create_with("old");
+    scenario.bucket.faults.is_full = true;
+    EXPECT_TRUE(scenario.call(writer, &OpenFile::write, 0, make_bytes(size)));
+    EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::close)), ENOSPC);
+    scenario.world.run_for(10s);
+    EXPECT_FALSE(scenario.get_size_group(writer.inode).summary.has_writer);
+    scenario.bucket.faults.is_full = false;
+    scenario.world.run_for(10s);
+    EXPECT_EQ(scenario.read_published(writer.inode), "old");
+  }
 }
 
 TEST(FileScenarioTest, AReaderSignsAgainAfterItsSignaturesExpire) {

@@ -1,5 +1,3 @@
-// See the scripts interrupted_import_truncates_later_writes and resume_beside_suspended_import.
-
 #include <gtest/gtest.h>
 
 #include "unit/shard/planning_cluster.h"
