@@ -272,7 +272,7 @@ void execute(Execution& execution, const PublishFile& request) {
   }
   const auto byte_count = static_cast<std::int64_t>(size);
   execution.add_delta(entry->directory, Statistic::byte_count, {byte_count, byte_count});
-  if (request.mtime_ns) execution.write({inode, Field::mtime}, Mtime{*request.mtime_ns});
+  if (request.mtime_ns) execution.write({inode, Field::mtime}, Mtime{request.mtime_ns});
   add_inode(execution, *entry, FileType::file, *ownership, size);
 }
 
