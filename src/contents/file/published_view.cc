@@ -122,7 +122,7 @@ Task<FileResult<>> PublishedView::fetch_start(FileRange range, ReadProgress& pro
 Task<FileResult<>> PublishedView::handle_fetch_failure(const Fetch& fetch, ReadProgress& progress) {
   if (fetch.failure == FetchFailure::unavailable) {
     context_.record("file.read_waited_for_store");
-    context_.report_failure(fetch.message);
+    context_.report_failure(fetch.message + "; the read waits, and is repeated");
     co_await context_.back_off(++progress.outage_count);
     co_return {};
   }

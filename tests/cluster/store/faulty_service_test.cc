@@ -14,6 +14,7 @@
 #include "common/net/listener.h"
 #include "contents/store/backends/endpoint_selector.h"
 #include "contents/store/backends/http_client.h"
+#include "contents/store/backends/request_window.h"
 #include "contents/store/backends/s3_signature.h"
 #include "contents/store/backends/store_backend.h"
 
@@ -127,6 +128,39 @@ TEST(FaultyService, OnlyAUniqueObjectIsWrittenAgainAtAnotherEndpoint) {
     EXPECT_EQ(result.error().kind, StoreErrorKind::unavailable);
     EXPECT_EQ(first.get_request_count() + second.get_request_count(), expected_count);
   }
+}
+
+TEST(FaultyService, AThrottledRequestReachesTwoEndpointsAtMost) {
+  std::deque<ScriptedServer> servers;
+  std::vector<std::string> endpoints(4);
+  for (std::string& endpoint : endpoints)
+    endpoint = servers.emplace_back(format_response(503, "")).get_endpoint();
+  EXPECT_EQ(open_store(endpoints)->run_request(GetRequest{"a"}).error().kind, StoreErrorKind::unavailable);
+  int request_count = 0;
+  for (const ScriptedServer& server : servers) request_count += server.get_request_count();
+  EXPECT_EQ(request_count, 2);
+}
+
+TEST(RequestWindow, HalvesOnceForEachWindowOfOverloadsAndGrowsByOneForEachOther) {
+  RequestWindow window;
+  TimePoint time;
+  std::vector<TimePoint> start_times;
+  const auto add_request = [&] { window.start_request([&] { start_times.push_back(time += 1ms); }); };
+  // Each of the 20 callers sends another request after its result.
+  const auto finish_window = [&](bool is_overloaded) {
+    for (const TimePoint start_time : std::exchange(start_times, {})) {
+      window.finish_request(start_time, time += 1ms, is_overloaded);
+      add_request();
+    }
+    return start_times.size();
+  };
+  for (int index = 0; index < 20; ++index) add_request();
+  EXPECT_EQ(finish_window(false), 20U);
+  for (const std::size_t size : {10U, 5U, 2U, 2U}) EXPECT_EQ(finish_window(true), size);
+  for (int index = 0; index < 4; ++index) std::ignore = finish_window(false);
+  EXPECT_EQ(start_times.size(), 5U);
+  for (int index = 0; index < 20; ++index) std::ignore = finish_window(false);
+  EXPECT_EQ(start_times.size(), 20U);
 }
 
 TEST(FaultyService, ASilentEndpointTimesOut) {

@@ -12,6 +12,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
@@ -24,6 +25,7 @@
 #include "common/net/address.h"
 #include "common/net/random_seed.h"
 #include "contents/store/backends/endpoint_selector.h"
+#include "contents/store/backends/request_window.h"
 #include "contents/store/backends/store_thread.h"
 
 namespace fieldlock {
@@ -38,7 +40,15 @@ using TlsStream = beast::ssl_stream<beast::tcp_stream&>;
 
 constexpr auto await_tuple = asio::as_tuple(asio::use_awaitable);
 constexpr std::size_t worker_count = 4;
-constexpr std::size_t max_running_count = 64;  ///< Of each worker, like its idle connections.
+constexpr std::size_t max_idle_connection_count =
+    RequestWindow::max_size / worker_count;  ///< Of each worker.
+/// Of one request, at different endpoints. More would multiply the load of an overloaded service.
+constexpr int max_copy_count = 2;
+/// A transfer of at most this size that takes this long has waited in a queue of the service.
+constexpr std::size_t max_small_transfer_bytes = 64U << 10U;
+constexpr Duration overload_latency = 1s;
+/// A request that the service has throttled stays in the window for 1 to 2 times this long.
+constexpr Duration min_throttling_pause = 100ms;
 constexpr std::uint64_t max_body_bytes = 256U << 20U;
 constexpr std::size_t read_buffer_bytes = 64U << 10U;
 /// Services close idle connections after about 20 s, and routers forget them silently.
@@ -143,7 +153,19 @@ struct Exchange {
   HttpRequest request;
   HttpClient::ResponseHandler on_response;
   TimePoint deadline;
+  int copy_count = 0;  ///< The endpoints that may have received it.
+  bool has_timed_out = false;
 };
+
+bool is_throttled(const OrError<HttpResponse>& response) {
+  return response && (response->status == 429 || response->status == 503);
+}
+
+bool is_small_transfer(const HttpRequest& request, const HttpResponse& response) {
+  std::size_t byte_count = response.body.size();
+  for (const SharedBytes& part : request.body) byte_count += part->size();
+  return byte_count <= max_small_transfer_bytes;
+}
 
 /// What the workers of a client share.
 struct Service {
@@ -161,6 +183,7 @@ struct Service {
 
   HttpClientOptions options;
   EndpointSelector selector;
+  RequestWindow window;
   std::unique_ptr<asio::ssl::context> tls_context;
 };
 
@@ -170,7 +193,14 @@ class Worker {
   explicit Worker(Service& service) : service_(service) {}
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
-  ~Worker() { context_.stop(); }
+  ~Worker() = default;
+
+  /// Afterwards it runs no exchange, also none that is added later.
+  void stop_thread() {
+    context_.stop();
+    std::call_once(start_flag_, [] {});
+    if (thread_.joinable()) thread_.join();
+  }
 
   /// Thread-safe, like add_exchange.
   [[nodiscard]] std::size_t count_exchanges() const { return exchange_count_; }
@@ -185,10 +215,7 @@ class Worker {
       }};
     });
     asio::post(context_, [this, exchange = std::move(exchange)]() mutable {
-      queue_.push_back(std::move(exchange));
-      if (running_count_ == max_running_count) return;
-      ++running_count_;
-      asio::co_spawn(context_, run_exchanges(), asio::detached);
+      asio::co_spawn(context_, run_exchange(std::move(exchange)), asio::detached);
     });
   }
 
@@ -198,25 +225,33 @@ class Worker {
     std::unique_ptr<HttpConnection> connection;
   };
 
-  awaitable<void> run_exchanges() {
-    while (!queue_.empty()) {
-      Exchange exchange = std::move(queue_.front());
-      queue_.pop_front();
-      OrError<HttpResponse> response = co_await try_endpoints(exchange);
-      --exchange_count_;
-      exchange.on_response(std::move(response));
+  awaitable<void> run_exchange(Exchange exchange) {
+    const TimePoint start_time = BootClock::now();
+    OrError<HttpResponse> response = co_await try_endpoints(exchange);
+    const bool needs_pause = is_throttled(response);
+    const bool is_overloaded = needs_pause || exchange.has_timed_out ||
+                               (response && BootClock::now() - start_time >= overload_latency &&
+                                is_small_transfer(exchange.request, *response));
+    // The caller may reuse the buffers.
+    exchange.request = {};
+    --exchange_count_;
+    exchange.on_response(std::move(response));
+    if (needs_pause) {
+      const Duration jitter = min_throttling_pause * static_cast<int>(read_random_seed() % 100) / 100;
+      asio::steady_timer timer{context_, min_throttling_pause + jitter};
+      co_await timer.async_wait(await_tuple);
     }
-    --running_count_;
+    service_.window.finish_request(start_time, BootClock::now(), is_overloaded);
   }
 
-  awaitable<OrError<HttpResponse>> try_endpoints(const Exchange& exchange) {
+  awaitable<OrError<HttpResponse>> try_endpoints(Exchange& exchange) {
     OrError<HttpResponse> response = make_failure("earlier requests have not ended");
     std::vector<std::size_t> failed_indexes;
-    bool is_sent = false;
-    while (BootClock::now() < exchange.deadline && (!is_sent || exchange.request.may_repeat)) {
+    while (BootClock::now() < exchange.deadline &&
+           exchange.copy_count < (exchange.request.may_repeat ? max_copy_count : 1)) {
       const auto index = service_.selector.start_request(BootClock::now(), failed_indexes);
       if (!index) break;
-      response = co_await try_endpoint(*index, exchange.request, is_sent);
+      response = co_await try_endpoint(*index, exchange);
       const bool has_failed = !response || response->status >= 500;
       service_.selector.finish_request(BootClock::now(), *index, has_failed);
       if (!has_failed) break;
@@ -225,8 +260,9 @@ class Worker {
     co_return response;
   }
 
-  awaitable<OrError<HttpResponse>> try_endpoint(std::size_t index, const HttpRequest& request,
-                                                bool& is_sent) {
+  awaitable<OrError<HttpResponse>> try_endpoint(std::size_t index, Exchange& exchange) {
+    const HttpRequest& request = exchange.request;
+    const int earlier_copy_count = exchange.copy_count;
     const std::string& endpoint = service_.options.endpoints[index];
     // The service may close an idle connection at any time. Only a request that can be repeated risks that.
     std::unique_ptr<HttpConnection> connection = request.may_repeat ? take_idle_connection(index) : nullptr;
@@ -239,11 +275,12 @@ class Worker {
         if (const error_code error = co_await connection->connect(*address, service_.tls_context.get()))
           co_return make_failure("cannot connect to {}: {}", endpoint, error.message());
       }
-      HttpResponse response{.is_repeated = std::exchange(is_sent, true)};
+      HttpResponse response{.is_repeated = std::exchange(exchange.copy_count, earlier_copy_count + 1) != 0};
       const error_code error = co_await connection->exchange(request, response);
+      exchange.has_timed_out = exchange.has_timed_out || error == beast::error::timeout;
       if (error && is_reused && error != beast::error::timeout) continue;
       if (error) co_return make_failure("the connection to {} failed: {}", endpoint, error.message());
-      if (idle_connections_.size() == max_running_count) idle_connections_.pop_front();
+      if (idle_connections_.size() == max_idle_connection_count) idle_connections_.pop_front();
       idle_connections_.push_back({index, std::move(connection)});
       co_return response;
     }
@@ -261,9 +298,7 @@ class Worker {
 
   Service& service_;
   asio::io_context context_{1};
-  std::deque<Exchange> queue_;
   std::deque<IdleConnection> idle_connections_;
-  std::size_t running_count_ = 0;
   std::atomic<std::size_t> exchange_count_ = 0;
   std::once_flag start_flag_;
   std::jthread thread_;
@@ -277,11 +312,20 @@ class HttpClient::Implementation {
     for (std::size_t index = 0; index < worker_count; ++index) workers_.emplace_back(service_);
   }
 
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+  // Each worker starts exchanges on the others.
+  ~Implementation() {
+    for (Worker& worker : workers_) worker.stop_thread();
+  }
+
   void send_request(HttpRequest request, ResponseHandler on_response) {
-    // The first idle worker gets it, so a serial caller uses one thread and one connection.
-    std::ranges::min_element(workers_, {}, &Worker::count_exchanges)
-        ->add_exchange({std::move(request), std::move(on_response),
-                        BootClock::now() + service_.options.request_timeout});
+    Exchange exchange{std::move(request), std::move(on_response),
+                      BootClock::now() + service_.options.request_timeout};
+    service_.window.start_request([this, exchange = std::move(exchange)]() mutable {
+      // The first idle worker gets it, so a serial caller uses one thread and one connection.
+      std::ranges::min_element(workers_, {}, &Worker::count_exchanges)->add_exchange(std::move(exchange));
+    });
   }
 
  private:

@@ -41,7 +41,8 @@ struct HttpClientOptions {
 };
 
 /// Sends requests over persistent HTTP/1.1 connections, from threads of its own. Each goes to the endpoint
-/// with the fewest running requests, and to the others after a failure or a 5xx. It is thread-safe.
+/// with the fewest running requests, and to another after a failure or a 5xx. A RequestWindow bounds them. It
+/// is thread-safe.
 class HttpClient {
  public:
   using ResponseHandler = std::move_only_function<void(OrError<HttpResponse>)>;
