@@ -12,6 +12,7 @@
 #include <latch>
 #include <map>
 #include <mutex>
+#include <random>
 #include <span>
 #include <utility>
 
@@ -22,6 +23,9 @@ namespace fieldlock::bench {
 namespace {
 
 using Kind = WorkerCommand::Kind;
+
+/// Of the workers that compare contents, unless there are more mounts. A run may have hundreds of processes.
+constexpr std::size_t max_reader_count = 40;
 
 Result<AnyReply> make_result(Kind kind, int error_number) {
   if (error_number == 0) return kind == Kind::create ? AnyReply{InodeReply{}} : EmptyReply{};
@@ -247,7 +251,10 @@ void MountService::check_contents(const TrackedDirectory& directory, const std::
     const auto position = std::ranges::upper_bound(running_mounts, file.mount_index) - running_mounts.begin();
     queues[static_cast<std::size_t>(position) % queues.size()].files.push_back(file);
   }
-  std::latch busy_workers{static_cast<std::ptrdiff_t>(queues.size() * workers_per_mount_)};
+  // Files of adjacent indexes share a pack in all processes, and an S3 service may lock it for each read.
+  for (ReadQueue& queue : queues) std::ranges::shuffle(queue.files, std::mt19937_64{std::random_device{}()});
+  const std::size_t reader_count = std::clamp(max_reader_count / queues.size(), 1UZ, workers_per_mount_);
+  std::latch busy_workers{static_cast<std::ptrdiff_t>(queues.size() * reader_count)};
   const std::function<void(WorkerSession&, ReadQueue&)> compare_next_file = [&](WorkerSession& worker,
                                                                                 ReadQueue& queue) {
     const std::size_t index = queue.next_index++;
@@ -264,7 +271,7 @@ void MountService::check_contents(const TrackedDirectory& directory, const std::
   };
   for (std::size_t index = 0; index < queues.size(); ++index) {
     for (const auto& worker :
-         std::span{workers_}.subspan(running_mounts[index] * workers_per_mount_, workers_per_mount_))
+         std::span{workers_}.subspan(running_mounts[index] * workers_per_mount_, reader_count))
       compare_next_file(*worker, queues[index]);
   }
   busy_workers.wait();
