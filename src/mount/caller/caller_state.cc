@@ -155,7 +155,18 @@ std::vector<std::uint32_t> read_supplementary_gids(pid_t thread_id) {
 }
 
 CallSite read_call_site(pid_t thread_id) {
-  ThreadFile file{thread_id, "stack"};
+  // A path walk reads one thread's stack for each component, and the open costs half as much as the read.
+  struct StackFile {
+    pid_t thread_id;
+    ThreadFile file{thread_id, "stack"};
+  };
+  thread_local std::optional<StackFile> latest;
+  if (latest && latest->thread_id == thread_id) {
+    // The id may be that of a new thread.
+    const CallSite site = parse_call_site(latest->file.read_text().value_or(""));
+    if (site != CallSite::unknown) return site;
+  }
+  ThreadFile& file = latest.emplace(thread_id).file;
   const TimePoint deadline = BootClock::now() + max_stack_wait;
   while (true) {
     const bool is_last_attempt = BootClock::now() >= deadline;

@@ -11,12 +11,14 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <iterator>
 #include <utility>
 
 #include "common/base/thread_placement.h"
 #include "mount/caller/caller_state.h"
+#include "mount/caller/proc_directory.h"
 #include "mount/fuse/request_wait.h"
 
 namespace fieldlock::mount {
@@ -34,6 +36,15 @@ thread_local const RequestBuffer* thread_buffer = nullptr;
 
 std::atomic<bool> has_stop_signal = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
+/// The fourth field of /proc/loadavg is RUNNABLE/TOTAL, which includes this thread.
+std::size_t count_runnable_threads() {
+  std::ifstream file{get_proc_directory() + "/loadavg"};
+  std::string average;
+  std::size_t runnable_count = 1;
+  file >> average >> average >> average >> runnable_count;
+  return std::max(runnable_count, 1UZ) - 1;
+}
+
 }  // namespace
 
 void RequestLoop::handle_stop_signals() {
@@ -49,7 +60,8 @@ void RequestLoop::handle_stop_signals() {
 // Polling saves a wake-up per request, but on a small machine it would take the core of the caller.
 RequestLoop::RequestLoop()
     : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 4, 2, 8)),
-      spin_duration_(get_usable_core_count() >= 8 ? 200us : 0us) {}
+      spin_duration_(get_usable_core_count() >= 8 ? 200us : 0us),
+      load_(get_usable_core_count()) {}
 
 OrError<> RequestLoop::serve_session(fuse_session* session, SessionHooks hooks) {
   hooks_ = std::move(hooks);
@@ -63,6 +75,7 @@ OrError<> RequestLoop::serve_session(fuse_session* session, SessionHooks hooks) 
     ensure_reader();
     ::usleep(signal_poll_interval / 1us);
     complete_calls_of_killed_callers();
+    load_.end_period(count_runnable_threads);
   }
   const std::jthread refuser{std::bind_front(&RequestLoop::refuse_requests, this)};
   hooks_.start_stop();
@@ -189,8 +202,9 @@ void RequestLoop::run_reader(RequestBuffer& buffer) {
       const std::uint32_t caller_id = is_completion ? 0 : buffer.get_header().pid;
       if (std::exchange(previous_caller_id, caller_id) == caller_id && caller_id != 0)
         consecutive_request_count = 0;
+      const std::size_t min_backlog = load_.may_spend_cores() ? 2 : 32;
       // The threshold grows quickly, so that the bursts of completions after a commit add only a few readers.
-      if (++consecutive_request_count >= std::max<std::size_t>(reader_count_ * reader_count_, 2)) {
+      if (++consecutive_request_count >= std::max(reader_count_ * reader_count_, min_backlog)) {
         consecutive_request_count = 0;
         add_reader();
       }
@@ -203,7 +217,8 @@ void RequestLoop::run_reader(RequestBuffer& buffer) {
     const bool is_colocated = colocator_.is_this_thread_colocated();
     if (!colocator_.is_active() || (is_colocated && suspended_request_count_ != 0)) {
       SpinPredictor& predictor = is_request_waiting ? spins_after_call_ : spins_after_reply_;
-      if (std::exchange(may_start_spin, false) && predictor.should_spin()) spin = &predictor;
+      if (std::exchange(may_start_spin, false) && load_.may_spend_cores() && predictor.should_spin())
+        spin = &predictor;
       if (spin != nullptr && BootClock::now() - last_request_time < spin_duration_) continue;
     }
     if (spin != nullptr) std::exchange(spin, nullptr)->record_spin(/*has_found_work=*/false);
@@ -247,6 +262,7 @@ bool RequestLoop::try_serve_request(RequestBuffer& buffer) {
     refuse_request(fuse_session_fd(session_), header, error_number);
   } else {
     is_request_waiting = false;
+    load_.record_request();
     colocator_.record_request(static_cast<pid_t>(header.pid));
     buffer.run_handler(session_);
   }

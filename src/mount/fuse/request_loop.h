@@ -19,6 +19,7 @@
 #include "common/net/or_error.h"
 #include "fieldlock/client.h"
 #include "mount/fuse/device.h"
+#include "mount/fuse/load_monitor.h"
 #include "mount/fuse/reader_colocator.h"
 #include "mount/fuse/request_gate.h"
 #include "mount/fuse/spin_predictor.h"
@@ -134,6 +135,7 @@ class RequestLoop {
   /// A caller sends its next request microseconds after a reply, but the cluster may take milliseconds.
   SpinPredictor spins_after_reply_;
   SpinPredictor spins_after_call_;
+  LoadMonitor load_;
   fuse_session* session_ = nullptr;
   SessionHooks hooks_;
   Descriptor wake_event_;
