@@ -150,9 +150,10 @@ class CallBenchmark final : private Transport, private ClientTransport {
   SessionCore session_{client_scheduler_, *this, {.seed = 1}};
 };
 
-void measure_operations() {
+void measure_operations(bool has_quota) {
   CallBenchmark benchmark;
   const CallOptions root{{.uid = 0, .gid = 0}};
+  if (has_quota) benchmark.run_calls({SetQuota{"/", 1'000'000, std::uint64_t{1} << 40U}}, root);
   std::string directory;
   for (int depth = 1; depth <= 6; ++depth) {
     directory += "/directory";
@@ -186,4 +187,11 @@ void measure_operations() {
 }  // namespace
 }  // namespace fieldlock
 
-int main() { fieldlock::measure_operations(); }
+int main(int argument_count, char** arguments) {
+  const bool has_quota = argument_count == 2 && std::string_view{arguments[1]} == "--quota";
+  if (argument_count != 1 && !has_quota) {
+    fmt::print(stderr, "usage: fieldlock-call-cost [--quota]\n");
+    return EXIT_FAILURE;
+  }
+  fieldlock::measure_operations(has_quota);
+}

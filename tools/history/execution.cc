@@ -149,7 +149,7 @@ void Execution::succeed() {
         trace_.min_update_time, std::ranges::min(observation.versions, {}, &Version::last_start)->last_start);
     return observation.is_consumed || trace_.min_update_time > max_update_time_;
   });
-  trace_.is_explained = conflict == trace_.observations.end();
+  trace_.is_explained = conflict == trace_.observations.end() || input_.is_hypothetical;
   if (trace_.is_explained) return;
   trace_.last_check = conflict->check;
   trace_.observations.push_back(Observation{*conflict});

@@ -77,6 +77,8 @@ struct ExecutionInput {
   /// results and writes, but not all possible reads.
   bool merges_walks = !is_final;
   Time update_start = call.start;  ///< The earliest time of the reads that are atomic with the writes.
+  /// The call changed nothing, so another mutation may have replaced the versions that it read.
+  bool is_hypothetical = false;
 };
 
 /// Enumerates the executions of one call. Each read may see any version that was current during the call, so

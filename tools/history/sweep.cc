@@ -209,6 +209,7 @@ void Sweep::learn_from_stat(const Call& call, InodeId subject) {
 Evaluation Sweep::evaluate_as_success(CallIndex index) {
   ExecutionInput input = make_input(index, true);
   input.merges_walks = true;
+  input.is_hypothetical = calls_[index].status == Status::quota_exceeded;
   return evaluate(model_, input, limits_);
 }
 

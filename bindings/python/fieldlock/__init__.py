@@ -4,7 +4,7 @@ from ._client import Client, make_temporary_path
 from ._errors import LockLostError, RetryError, UnknownOutcomeError
 from ._native import StatResult
 from ._native import version as __version__
-from ._types import DirEntry, Groups, Location, Totals
+from ._types import NO_LIMIT, DirEntry, Groups, Location, OwnerUsage, Quota, Totals, Usage
 
 __all__ = [
     "Client",
@@ -12,10 +12,14 @@ __all__ = [
     "Groups",
     "Location",
     "LockLostError",
+    "NO_LIMIT",
+    "OwnerUsage",
+    "Quota",
     "RetryError",
     "StatResult",
     "Totals",
     "UnknownOutcomeError",
+    "Usage",
     "__version__",
     "make_temporary_path",
 ]

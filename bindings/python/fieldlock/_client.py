@@ -15,7 +15,7 @@ from typing import BinaryIO, TypeVar
 from . import _native
 from ._errors import RetryError, UnknownOutcomeError, make_error
 from ._native import StatResult
-from ._types import DirEntry, Groups, Location, Name, Totals
+from ._types import DirEntry, Groups, Location, Name, OwnerUsage, Quota, Totals, Usage
 
 _Reply = TypeVar("_Reply")
 
@@ -197,6 +197,31 @@ class Client:
     def get_totals(self, path: Location) -> Totals:
         """Return the recursive totals of a directory, which trail recent changes."""
         return Totals(*self._call(_native.make_totals(path), path))
+
+    def set_quota(self, path: Location, *, file_limit: int | None = None, byte_limit: int | None = None) -> None:
+        """Create or change a directory's quota. None keeps a limit, and NO_LIMIT removes it."""
+        self._call(_native.make_set_quota(path, file_limit, byte_limit), path)
+
+    def remove_quota(self, path: Location) -> None:
+        """Remove a directory's quota, if it has one."""
+        self._call(_native.make_remove_quota(path), path)
+
+    def get_quotas(self, path: Location) -> list[Quota]:
+        """Return the quotas that apply to `path`, from the innermost on."""
+        return [Quota(*fields) for fields in self._call(_native.make_get_quota(path), path)]
+
+    def list_quotas(self, path: Location = "/") -> list[Quota]:
+        """Return the quotas of a directory and of all beneath it."""
+        return [Quota(*fields) for fields in self._call(_native.make_list_quotas(path), path)]
+
+    def get_usage(self) -> Usage:
+        """Return the usage of the whole namespace by user and by group."""
+        users, groups, is_counting = self._call(_native.make_get_usage("/"), "/")
+        return Usage(
+            {uid: OwnerUsage(*counts) for uid, *counts in users},
+            {gid: OwnerUsage(*counts) for gid, *counts in groups},
+            is_counting,
+        )
 
     def chmod(self, path: Location, mode: int) -> None:
         """Set the permission bits."""

@@ -32,6 +32,37 @@ class DirEntry(NamedTuple):
     stat: StatResult
 
 
+NO_LIMIT = 2**64 - 1
+"""As a limit of Client.set_quota, it removes that limit."""
+
+
+class Quota(NamedTuple):
+    """The usage and the limits beneath a directory. `file_count` includes subdirectories."""
+
+    path: str
+    inode: int
+    file_count: int
+    file_limit: int | None
+    byte_count: int
+    byte_limit: int | None
+    is_counting: bool
+
+
+class OwnerUsage(NamedTuple):
+    """The inodes and the bytes of one user or group."""
+
+    file_count: int
+    byte_count: int
+
+
+class Usage(NamedTuple):
+    """By uid and by gid, with the most bytes first. While `is_counting`, the counts lack some inodes."""
+
+    users: dict[int, OwnerUsage]
+    groups: dict[int, OwnerUsage]
+    is_counting: bool
+
+
 class Totals(NamedTuple):
     """The totals of a subtree, its top directory excluded."""
 

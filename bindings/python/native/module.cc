@@ -128,6 +128,12 @@ void define_requests(py::module_& module) {
   define_request<Readlink>(module, "make_readlink");
   define_request<List, string, uint32_t, Groups>(module, "make_list");
   define_request<Totals>(module, "make_totals");
+  using Limit = std::optional<std::uint64_t>;
+  define_request<SetQuota, Limit, Limit>(module, "make_set_quota");
+  define_request<RemoveQuota>(module, "make_remove_quota");
+  define_request<GetQuota>(module, "make_get_quota");
+  define_request<ListQuotas>(module, "make_list_quotas");
+  define_request<GetUsage>(module, "make_get_usage");
   define_request<Chmod, uint32_t>(module, "make_chmod");
   module.def("make_set_acl", make_set_acl);
   define_request<Chown, std::optional<uint32_t>, std::optional<uint32_t>, bool>(module, "make_chown");
@@ -226,6 +232,19 @@ py::object convert_page(ListReply& page) {
   return py::make_tuple(make_list(page.entries, convert_entry), page.cursor);
 }
 
+py::object convert_quota(const Quota& quota) {
+  return py::make_tuple(decode_name(quota.path), std::to_underlying(quota.directory), quota.file_count,
+                        quota.file_limit, quota.byte_count, quota.byte_limit, quota.is_counting);
+}
+
+py::object convert_usage(UsageReply& reply) {
+  const auto convert_owner = [](const OwnerUsage& owner) {
+    return py::make_tuple(owner.id, owner.file_count, owner.byte_count);
+  };
+  return py::make_tuple(make_list(reply.users, convert_owner), make_list(reply.groups, convert_owner),
+                        reply.is_counting);
+}
+
 py::object convert_result(Result<AnyReply>& result) {
   if (!result) return py::cast(std::move(result.error()));
   return std::visit<py::object>(
@@ -237,6 +256,8 @@ py::object convert_result(Result<AnyReply>& result) {
           [](ListXattrReply& reply) { return make_list(reply.names, decode_name); },
           [](ReadlinkReply& reply) { return decode_name(reply.target); },
           [](ListReply& reply) { return convert_page(reply); },
+          [](QuotaReply& reply) { return make_list(reply.quotas, convert_quota); },
+          [](UsageReply& reply) { return convert_usage(reply); },
           [](TotalsReply& reply) {
             return py::make_tuple(reply.totals.file_count, reply.totals.subdirectory_count,
                                   reply.totals.byte_count);

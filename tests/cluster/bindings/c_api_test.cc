@@ -77,6 +77,8 @@ TEST(CStatusTest, EnumeratorsMatchNames) {
       {FIELDLOCK_EFBIG, "EFBIG"},
       {FIELDLOCK_ENOLCK, "ENOLCK"},
       {FIELDLOCK_EDEADLK, "EDEADLK"},
+      {FIELDLOCK_EDQUOT, "EDQUOT"},
+      {FIELDLOCK_EXDEV, "EXDEV"},
       {FIELDLOCK_RETRY, "retry"},
       {FIELDLOCK_UNKNOWN, "unknown"},
       {FIELDLOCK_LOCK_LOST, "lock_lost"}};
@@ -106,6 +108,30 @@ TEST_F(CApiTest, ChangesAttributes) {
   user.supplementary_gids = &gid;
   user.supplementary_gid_count = 1;
   EXPECT_EQ(fieldlock_access(client_, file, 4, &user), FIELDLOCK_OK);
+}
+
+TEST_F(CApiTest, SetsQuotasAndReadsUsage) {
+  const fieldlock_location root{.path = "/"};
+  ASSERT_EQ(fieldlock_set_quota(client_, root, 1, 50, nullptr), FIELDLOCK_OK);
+  ASSERT_EQ(fieldlock_set_quota(client_, root, FIELDLOCK_KEEP_LIMIT, FIELDLOCK_NO_LIMIT, nullptr),
+            FIELDLOCK_OK);
+  EXPECT_EQ(fieldlock_create(client_, {.path = "/second"}, 0644, nullptr, nullptr), FIELDLOCK_EDQUOT);
+  std::vector<std::uint64_t> values;
+  const auto add_quota = [](void* context, const fieldlock_quota* quota) {
+    auto& output = *static_cast<std::vector<std::uint64_t>*>(context);
+    output.insert(output.end(), {quota->file_count, quota->file_limit, quota->byte_limit});
+    return true;
+  };
+  ASSERT_EQ(fieldlock_get_quotas(client_, {.base = inode_}, add_quota, &values, nullptr), FIELDLOCK_OK);
+  ASSERT_EQ(fieldlock_remove_quota(client_, root, nullptr), FIELDLOCK_OK);
+  ASSERT_EQ(fieldlock_list_quotas(client_, root, add_quota, &values, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(std::exchange(values, {}), (std::vector<std::uint64_t>{1, 1, FIELDLOCK_NO_LIMIT}));
+  const auto add_usage = [](void* context, const fieldlock_usage* usage) {
+    static_cast<std::vector<std::uint64_t>*>(context)->push_back(usage->file_count);
+    return true;
+  };
+  ASSERT_EQ(fieldlock_get_usage(client_, add_usage, &values, nullptr), FIELDLOCK_OK);
+  EXPECT_EQ(values, (std::vector<std::uint64_t>{2, 2}));
 }
 
 TEST_F(CApiTest, LocksRangesOfAFile) {

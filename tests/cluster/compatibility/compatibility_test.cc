@@ -70,6 +70,21 @@ class ReleasedData : public testing::TestWithParam<std::string> {
     if (GetParam() >= "0.3.0") run_report(cluster, {"data-directory", "bind", get_data_directory(cluster)});
   }
 
+  /// The totals come from the release, and the usage from a count of its inodes. Ends with a quota on the
+  /// root.
+  static void expect_usage_to_match_totals(Client& client) {
+    const RecursiveTotals totals = take_value(client.call(Totals{"/"})).totals;
+    UsageReply usage{.is_counting = true};
+    while (usage.is_counting) usage = take_value(client.call(GetUsage{}));
+    std::uint64_t byte_count = 0;
+    for (const OwnerUsage& user : usage.users) byte_count += user.byte_count;
+    EXPECT_EQ(byte_count, totals.byte_count);
+    take_value(client.call(SetQuota{"/"}));
+    const Quota quota = take_value(client.call(GetQuota{"/"})).quotas.at(0);
+    EXPECT_EQ(quota.file_count, totals.file_count + totals.subdirectory_count);
+    EXPECT_EQ(quota.byte_count, totals.byte_count);
+  }
+
   void expect_recorded_replies(const TestCluster& cluster) const {
     BatchProcess batch{cluster.get_client_config_path()};
     ASSERT_GT(expected.at("calls").size(), 1000);
@@ -173,6 +188,7 @@ TEST_P(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
   expect_acknowledged_renames(client);
   wait_for_clean_tree(cluster);
 
+  expect_usage_to_match_totals(client);
   take_value(client.call(Chmod{"/scratch/locked", 0600}));
   EXPECT_EQ(get_result_status(client.call(Create{"/tree/split/1.bam.tmp"})), Status::exists);
   take_value(client.call(Rename{"/tree/split/1.bam.tmp", "/tree/split/1.bam"}));
@@ -181,6 +197,7 @@ TEST_P(ReleasedData, KilledClusterRecoversAndAcceptsWrites) {
   EXPECT_EQ(removal.exit_code, 0) << removal.standard_error;
   wait_for_clean_tree(cluster);
   EXPECT_EQ(take_value(client.call(Totals{"/"})).totals, RecursiveTotals{});
+  EXPECT_THAT(take_value(client.call(GetUsage{})).users, testing::ElementsAre(OwnerUsage{0, 1, 0}));
 }
 
 TEST_P(ReleasedData, EmptyServerRebuildsFromReleasedStores) {
@@ -199,6 +216,8 @@ TEST_P(ReleasedData, BackupRestores) {
   run_report(cluster, {"restore", fixture.get_path() / "tree.backup"});
   wait_for_clean_tree(cluster);
   expect_recorded_replies(cluster);
+  Client client = cluster.open_session();
+  expect_usage_to_match_totals(client);
 }
 
 TEST_P(ReleasedData, MountReadsAndExtendsTheContents) {

@@ -75,8 +75,9 @@ TEST_F(ScrubTest, FindsAWrongTotalAWrongLinkCountAndADanglingName) {
   std::vector<std::string> problems;
   for (const nlohmann::json& problem : report.at("problems"))
     problems.push_back(fmt::format("{} {}", problem.value("kind", ""), problem.value("path", "")));
-  EXPECT_THAT(problems, UnorderedElementsAre("wrong_direct_totals /d", "wrong_recursive_totals /d",
-                                             "wrong_link_count /d/f", "dangling_name /d/lost"));
+  EXPECT_THAT(problems,
+              UnorderedElementsAre("wrong_direct_totals /d", "wrong_recursive_totals /d",
+                                   "wrong_link_count /d/f", "dangling_name /d/lost", "wrong_owner_usage "));
   EXPECT_THAT(cluster.run_cli({"scrub"}).standard_output,
               HasSubstr("holds 2 files, 0 directories and 100 bytes, but its counters say 2 files, 0 "
                         "directories and 107 bytes"));
@@ -84,7 +85,7 @@ TEST_F(ScrubTest, FindsAWrongTotalAWrongLinkCountAndADanglingName) {
 
 TEST_F(ScrubTest, FindsADivergedReplica) {
   stop_after_checkpoint();
-  plant_row<InodeRow>(1, RowKind::inode, file, [](auto& inode) { inode->ownership.uid = 1234; });
+  plant_row<InodeRow>(1, RowKind::inode, file, [](auto& inode) { inode->ownership.mode = 0123; });
   cluster.start_all_servers();
 
   const nlohmann::json problems = run_complete_scrub(cluster).at("problems");

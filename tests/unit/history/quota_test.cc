@@ -35,6 +35,13 @@ TEST(QuotaCheck, ARefusalNeedsALimitThatItWouldExceed) {
                   .violates(Check::quota));
 }
 
+TEST(QuotaCheck, ARefusedRenameMayHaveReadANameThatAnotherCallRemoved) {
+  const auto history =
+      make_history(1).with(3, 4, Create{"/g"}, InodeReply{other_inode}).with(11, 12, Unlink{"/g"});
+  EXPECT_TRUE(
+      history.with(10, 20, Rename{"/g", "/d/g"}, make_error(Status::quota_exceeded)).passes(Check::quota));
+}
+
 TEST(QuotaCheck, AnAcknowledgedRemovalFreesTheQuota) {
   const auto history = make_history(1).with(10, 20, Unlink{"/d/f"});
   EXPECT_TRUE(history.with(15, 30, Create{"/d/g"}, make_error(Status::quota_exceeded)).passes(Check::quota));
