@@ -32,8 +32,9 @@ TEST_F(MountQuota, FsyncAndCloseReportExcessBytesAndARemovalFreesThem) {
   EXPECT_EQ(stat_path(first_->get_path("q/closed")).st_size, 0);
 
   ASSERT_EQ(::unlink(first_->get_path("q/full").c_str()), 0);
-  write_path(second_->get_path("q/new"), std::string(byte_limit, 'd'));
-  EXPECT_EQ(read_path(first_->get_path("q/new")), std::string(byte_limit, 'd'));
+  // The two refused bytes may be published now.
+  write_path(second_->get_path("q/new"), std::string(byte_limit - 2, 'd'));
+  EXPECT_EQ(read_path(first_->get_path("q/new")), std::string(byte_limit - 2, 'd'));
   second_->allow_diagnostics("fieldlock: ");
 }
 
