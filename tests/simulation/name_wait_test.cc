@@ -1,5 +1,6 @@
 // The Wait request.
 
+#include "simulation/directed_cluster.h"
 #include "simulation/scenario.h"
 
 namespace fieldlock::simulation {
@@ -154,6 +155,43 @@ TEST_F(NameWaitTest, WaitersForOneNameShareOneWatch) {
   EXPECT_EQ(scenario.get_probe_count("session.name_watches"), 1U);
   expect_wake(outcomes.front(), Create{"/done"});
   for (const Outcome& outcome : outcomes) EXPECT_EQ(get_status(outcome->value()), Status::ok);
+}
+
+TEST(NameWaitClusterTest, WaitersTakeNoCapacityAndPollBeyondTheirLimit) {
+  DirectedCluster cluster{.options = {.cluster_map = {3, 3, 1}}};
+  cluster.options.session.max_call_count = 8;
+  cluster.options.session.max_waiting_call_count = 20;
+  ASSERT_TRUE(cluster.start_servers());
+  ClientProcess& waiter = cluster.add_client();
+  int success_count = 0;
+  for (int index = 0; index < 24; ++index) {
+    waiter.run_after(index * 10ms, [&] {
+      waiter.execute(Wait{"/done"}, {},
+                     [&](const HistoryRecord& record) { success_count += record.result ? 1 : 0; });
+    });
+  }
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.world.get_counters().get("session.name_waits"), 20U);
+  EXPECT_TRUE(cluster.execute(cluster.add_client(), Create{"/done"}).result);
+  cluster.world.run_for(1s);
+  EXPECT_EQ(success_count, 24);
+}
+
+TEST(NameWaitClusterTest, AWaitMovesToAnotherSessionServer) {
+  DirectedCluster cluster{.options = {.cluster_map = {3, 3, 1}}};
+  ASSERT_TRUE(cluster.start_servers());
+  ClientProcess& waiter = cluster.add_client(ServerId{1});
+  bool has_succeeded = false;
+  waiter.run_after(0s, [&] {
+    waiter.execute(Wait{"/done"}, {},
+                   [&](const HistoryRecord& record) { has_succeeded = record.result.has_value(); });
+  });
+  cluster.world.run_for(100ms);
+  cluster.servers[1].crash(true);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.execute(cluster.add_client(), Create{"/done"}).result);
+  cluster.world.run_for(max_wake_delay);
+  EXPECT_TRUE(has_succeeded);
 }
 
 }  // namespace

@@ -64,7 +64,13 @@ class TreeScanTest : public testing::Test {
     return result ? Status::ok : result.error().status;
   }
 
-  OperatedCluster cluster{1, OperatedCluster::make_configuration(3, 6)};
+  /// Every unlink of a remote inode uses its last agent at first, and two rounds after a refusal.
+  static void use_last_agent(NodeOptions& options) {
+    options.authority.transactions.min_last_agent_transaction_count = 0;
+    options.authority.transactions.min_last_agent_loop_delay = 0us;
+  }
+
+  OperatedCluster cluster{1, OperatedCluster::make_configuration(3, 6), use_last_agent};
   InodeId top{};
   std::vector<std::string> files;
   const EntryFilter only_files{.types = {FileType::file}};
@@ -134,6 +140,28 @@ TEST_F(TreeScanTest, AConditionalUnlinkSparesEachChangedFile) {
         << index;
   EXPECT_EQ(unlink_found_file(found, "/top/link"), Status::ok);
   EXPECT_EQ(cluster.expect_exact_tree().file_count, changed_count + 3);
+}
+
+TEST_F(TreeScanTest, EitherAConditionalUnlinkOrAConcurrentChangeSucceeds) {
+  const FoundFiles found = run_scan(only_files);
+  ClientProcess& writer = cluster.add_client();
+  writer.start();
+  int removed_count = 0;
+  for (int index = 0; index < file_count; ++index) {
+    const UnlinkCondition condition = found.at(files[index]).condition;
+    std::optional<bool> is_changed;
+    writer.run_after(index * 40us, [&] {
+      writer.execute(SetSize{condition.inode, 1}, {},
+                     [&](const HistoryRecord& record) { is_changed = record.result.has_value(); });
+    });
+    const bool is_removed = unlink_found_file(found, files[index]) == Status::ok;
+    ASSERT_TRUE(cluster.world.run_until([&] { return is_changed.has_value(); }, 30s));
+    EXPECT_NE(is_changed, is_removed) << index;
+    removed_count += is_removed ? 1 : 0;
+  }
+  EXPECT_GT(removed_count, 0);
+  EXPECT_LT(removed_count, file_count);
+  EXPECT_GT(cluster.world.get_counters().get("txn.last_agent_refused"), 0U);
 }
 
 TEST_F(TreeScanTest, ScrubAndBackupKeepToTheirRate) {
