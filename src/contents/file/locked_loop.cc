@@ -7,6 +7,23 @@
 #include "common/base/check.h"
 
 namespace fieldlock::contents {
+namespace {
+
+/// Most entries take a microsecond. Threads that sleep instead form a convoy, which moves at the speed of
+/// wake-ups.
+constexpr Duration max_spin_duration = 20us;
+
+}  // namespace
+
+std::unique_lock<std::mutex> LockedLoop::lock_mutex() {
+  std::unique_lock lock{mutex_, std::try_to_lock};
+  if (lock) return lock;
+  for (const TimePoint end_time = BootClock::now() + max_spin_duration; BootClock::now() < end_time;) {
+    if (owner_ == std::thread::id{} && lock.try_lock()) return lock;
+  }
+  lock.lock();
+  return lock;
+}
 
 LockedLoop::Entry::Entry(LockedLoop& loop, std::unique_lock<std::mutex> lock)
     : loop_(loop), lock_(std::move(lock)) {
@@ -18,14 +35,18 @@ LockedLoop::Entry::~Entry() {
   // The mutex is not fair, so a busy writer could keep the loop's thread from ever running these.
   for (Action& action : loop_.take_actions()) std::exchange(action, nullptr)();
   loop_.scheduler_.run_ready();
-  loop_.owner_ = std::thread::id{};
   const TimePoint deadline = loop_.scheduler_.get_next_deadline();
+  bool needs_wake = std::exchange(loop_.needs_wake_, false);
   {
     const std::scoped_lock queue_lock{loop_.queue_mutex_};
-    if (deadline >= loop_.wake_time_) return;
-    loop_.wake_time_ = deadline;
+    needs_wake = needs_wake || deadline < loop_.wake_time_;
+    loop_.wake_time_ = std::min(loop_.wake_time_, deadline);
   }
-  loop_.wake_condition_.notify_one();
+  std::vector<Action> exit_actions = std::exchange(loop_.exit_actions_, {});
+  loop_.owner_ = std::thread::id{};
+  lock_.unlock();
+  if (needs_wake) loop_.wake_condition_.notify_one();
+  for (Action& action : exit_actions) action();
 }
 
 LockedLoop::LockedLoop() {
@@ -54,9 +75,15 @@ void LockedLoop::post_later(Action action) { queue_action(actions_, std::move(ac
 void LockedLoop::post_outside(Action action) { queue_action(outside_actions_, std::move(action)); }
 
 void LockedLoop::queue_action(std::vector<Action>& queue, Action action) {
-  const std::scoped_lock lock{queue_mutex_};
-  queue.push_back(std::move(action));
-  wake_condition_.notify_one();
+  {
+    const std::scoped_lock lock{queue_mutex_};
+    queue.push_back(std::move(action));
+  }
+  if (owner_ == std::this_thread::get_id()) {
+    needs_wake_ = true;
+  } else {
+    wake_condition_.notify_one();
+  }
 }
 
 std::vector<Action> LockedLoop::take_actions() {

@@ -19,7 +19,7 @@ class LockedLoop {
   /// A thread has one at a time.
   class Entry {
    public:
-    explicit Entry(LockedLoop& loop) : Entry(loop, std::unique_lock{loop.mutex_}) {}
+    explicit Entry(LockedLoop& loop) : Entry(loop, loop.lock_mutex()) {}
     Entry(const Entry&) = delete;
     Entry& operator=(const Entry&) = delete;
     ~Entry();
@@ -47,10 +47,14 @@ class LockedLoop {
   void post_later(Action action);
   /// Runs `action` on the loop's thread, without an Entry, in the order of these calls.
   void post_outside(Action action);
+  /// Needs an Entry. Runs `action` on this thread once that has released the mutex. It is for actions that
+  /// wake a thread, which takes longer than most entries.
+  void run_after_entry(Action action) { exit_actions_.push_back(std::move(action)); }
   /// Joins the thread. Queued actions are destroyed with the loop.
   void stop();
 
  private:
+  [[nodiscard]] std::unique_lock<std::mutex> lock_mutex();
   void run_thread();
   [[nodiscard]] std::vector<Action> take_actions();
   void queue_action(std::vector<Action>& queue, Action action);
@@ -58,6 +62,8 @@ class LockedLoop {
   std::mutex mutex_;
   Scheduler scheduler_;
   std::atomic<std::thread::id> owner_;
+  std::vector<Action> exit_actions_;
+  bool needs_wake_ = false;  ///< The current entry has queued an action.
 
   std::mutex queue_mutex_;  ///< It guards the members below, and is taken after `mutex_`.
   std::condition_variable wake_condition_;

@@ -68,7 +68,7 @@ class ContentService::Implementation {
     // The store posts under a mutex of its own, so its actions must not run at once.
     store_.emplace(
         loop_->get_scheduler(), [loop = loop_](Action action) { loop->post_later(std::move(action)); },
-        open_store_backend({location_}));
+        open_store_backend({location_}), std::bind_front(&LockedLoop::run_after_entry, loop_.get()));
     table_.emplace(
         FileEnvironment{loop_->get_scheduler(), *store_, *calls_, post, epoch, !location_.is_directory()},
         options);
@@ -98,7 +98,12 @@ class ContentService::Implementation {
     const auto is_ready_within = [&](Duration delay) {
       return future.wait_for(delay) == std::future_status::ready;
     };
-    const auto run_task = [&]() -> Task<> { promise.set_value(co_await start()); };
+    const auto run_task = [&]() -> Task<> {
+      FileResult<Value> result = co_await start();
+      loop_->run_after_entry([promise = std::move(promise), result = std::move(result)]() mutable {
+        promise.set_value(std::move(result));
+      });
+    };
     TaskScope scope;
     const bool is_done = run([&] {
       scope.spawn(run_task());
@@ -114,10 +119,12 @@ class ContentService::Implementation {
       if (BootClock::now() >= deadline) error_number = ETIMEDOUT;
       if (wait.is_cancelled && wait.is_cancelled()) error_number = EINTR;
     }
-    const LockedLoop::Entry entry{*loop_};
-    if (scope.get_task_count() == 0) return future.get();
-    scope.cancel_all();
-    return make_file_error(error_number, get_table().get_context().get_recent_failure());
+    const std::optional<std::string> failure = run([&]() -> std::optional<std::string> {
+      if (scope.get_task_count() == 0) return std::nullopt;
+      scope.cancel_all();
+      return get_table().get_context().get_recent_failure();
+    });
+    return failure ? make_file_error(error_number, *failure) : future.get();
   }
 
   [[nodiscard]] const std::shared_ptr<LockedLoop>& get_loop() const { return loop_; }

@@ -12,8 +12,12 @@ struct PostedObjectStore::Mailbox {
 };
 
 PostedObjectStore::PostedObjectStore(Scheduler& scheduler, std::function<void(Action)> post,
-                                     std::shared_ptr<StoreBackend> backend)
-    : scheduler_(scheduler), backend_(std::move(backend)), mailbox_(std::make_shared<Mailbox>()) {
+                                     std::shared_ptr<StoreBackend> backend,
+                                     std::function<void(Action)> submit)
+    : scheduler_(scheduler),
+      backend_(std::move(backend)),
+      submit_(std::move(submit)),
+      mailbox_(std::make_shared<Mailbox>()) {
   mailbox_->post = std::move(post);
   mailbox_->store = this;
 }
@@ -30,15 +34,18 @@ void PostedObjectStore::start_request(StoreRequest request, ReplyHandler on_repl
   };
   pending_requests_.emplace(
       request_id, PendingRequest{std::move(on_reply), Timer{scheduler_, store_request_timeout, expire}});
-  backend_->start_request(std::move(request),
-                          [mailbox = mailbox_, request_id](StoreResult<StoreReply> result) {
-                            const std::scoped_lock lock{mailbox->mutex};
-                            if (mailbox->store == nullptr) return;
-                            mailbox->post([mailbox, request_id, result = std::move(result)]() mutable {
-                              if (mailbox->store != nullptr)
-                                mailbox->store->finish_request(request_id, std::move(result));
-                            });
-                          });
+  auto post_reply = [mailbox = mailbox_, request_id](StoreResult<StoreReply> result) {
+    const std::scoped_lock lock{mailbox->mutex};
+    if (mailbox->store == nullptr) return;
+    mailbox->post([mailbox, request_id, result = std::move(result)]() mutable {
+      if (mailbox->store != nullptr) mailbox->store->finish_request(request_id, std::move(result));
+    });
+  };
+  auto start = [backend = backend_, request = std::move(request),
+                post_reply = std::move(post_reply)]() mutable {
+    backend->start_request(std::move(request), std::move(post_reply));
+  };
+  submit_ ? submit_(std::move(start)) : start();
 }
 
 void PostedObjectStore::finish_request(std::uint64_t request_id, StoreResult<StoreReply> result) {

@@ -15,9 +15,9 @@ namespace fieldlock {
 class PostedObjectStore final : public ObjectStore {
  public:
   /// `post` queues an action for the loop from any thread, as EventLoop::post does. It is not called after
-  /// the destructor.
+  /// the destructor. `submit`, if set, chooses when a request is passed to the backend.
   PostedObjectStore(Scheduler& scheduler, std::function<void(Action)> post,
-                    std::shared_ptr<StoreBackend> backend);
+                    std::shared_ptr<StoreBackend> backend, std::function<void(Action)> submit = {});
   PostedObjectStore(const PostedObjectStore&) = delete;
   PostedObjectStore& operator=(const PostedObjectStore&) = delete;
   ~PostedObjectStore() override;
@@ -42,6 +42,7 @@ class PostedObjectStore final : public ObjectStore {
 
   Scheduler& scheduler_;
   std::shared_ptr<StoreBackend> backend_;
+  std::function<void(Action)> submit_;
   std::shared_ptr<Mailbox> mailbox_;
   std::uint64_t request_count_ = 0;
   absl::flat_hash_map<std::uint64_t, PendingRequest> pending_requests_;
