@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <array>
 #include <charconv>
 
 namespace fieldlock {
 namespace {
 
 constexpr std::uint64_t bucket_count = 256;
+/// This many consecutive inodes, packs or publications share a bucket.
+constexpr std::uint64_t bucket_run_length = 4096;
 constexpr std::uint64_t base_bucket_count = 4093;
 constexpr std::string_view root_prefix = "objects/";
 constexpr std::string_view pack_prefix = "pack.";
@@ -19,6 +22,16 @@ std::uint64_t take_number(std::string_view& text, int base = 10) {
   const char* end = std::from_chars(text.data(), text.data() + text.size(), number, base).ptr;
   text.remove_prefix(std::min(text.size(), static_cast<std::size_t>(end - text.data()) + 1));
   return number;
+}
+
+/// Objects of about the same time share a bucket. In a directory store, a process syncs the parent of each
+/// bucket that is new to it.
+std::uint64_t select_bucket(const ObjectKey& object) {
+  const ObjectId& id = object.id;
+  const std::array run{std::to_underlying(object.inode) / bucket_run_length,
+                       id.is_pack() ? id.generation : id.generation / bucket_run_length,
+                       (id.is_pack() ? id.index : id.publication) / bucket_run_length};
+  return XXH3_64bits(run.data(), sizeof(run)) % bucket_count;
 }
 
 }  // namespace
@@ -32,8 +45,7 @@ std::string make_object_name(ShardId shard, const ObjectKey& object) {
   const std::string leaf = id.is_pack() ? fmt::format("{}{}.{}", pack_prefix, id.generation, id.index)
                                         : fmt::format("{}.{}.{}.{}", std::to_underlying(object.inode),
                                                       id.generation, id.publication, id.index);
-  return fmt::format("{}{}/{}", make_shard_prefix(id.epoch, shard),
-                     XXH3_64bits(leaf.data(), leaf.size()) % bucket_count, leaf);
+  return fmt::format("{}{}/{}", make_shard_prefix(id.epoch, shard), select_bucket(object), leaf);
 }
 
 std::optional<ObjectKey> parse_object_name(ShardId shard, std::string_view name) {

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <map>
 #include <random>
+#include <set>
 
 #include "common/base/codec.h"
 #include "contents/format/extent_arithmetic.h"
@@ -12,6 +14,26 @@ namespace fieldlock {
 namespace {
 
 constexpr InodeId inode = make_inode_id(ShardId{3}, ShardId{3}, 77);
+
+TEST(ObjectNames, ConsecutiveObjectsShareABucketAndDistantOnesSpread) {
+  const auto count_buckets = [](const auto& make_key, std::uint64_t stride) {
+    std::set<std::string> buckets;
+    for (std::uint64_t index = 1; index <= 1000; ++index) {
+      const std::string name = make_object_name(ShardId{0}, make_key(index * stride));
+      buckets.insert(name.substr(0, name.rfind('/')));
+    }
+    return buckets.size();
+  };
+  const std::vector<std::function<ObjectKey(std::uint64_t)>> key_factories{
+      [](std::uint64_t number) { return ObjectKey{InodeId{number}, {{}, 1, 1, 0}}; },
+      [](std::uint64_t number) { return ObjectKey{InodeId{2}, {{}, number, 1, 0}}; },
+      [](std::uint64_t number) { return ObjectKey{InodeId{2}, {{}, 1, number, 0}}; },
+      [](std::uint64_t number) { return ObjectKey{{}, {{}, 1, 0, number}}; }};
+  for (const auto& make_key : key_factories) {
+    EXPECT_EQ(count_buckets(make_key, 1), 1U);
+    EXPECT_GT(count_buckets(make_key, 4096), 200U);
+  }
+}
 
 TEST(ObjectNames, OnlyCanonicalNamesOfTheShardParse) {
   for (const ObjectKey& key :
