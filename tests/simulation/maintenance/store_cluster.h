@@ -192,10 +192,11 @@ class StoreCluster : public OperatedCluster {
   void run_collection(Duration duration = collection_time) {
     for (const Duration end = world.get_time() + duration; world.get_time() < end;) {
       // A retention advances only while some client reports.
-      std::ignore = call_contents<RetentionReport::Reply>(
-          [](ContentCalls& calls, Callback<RetentionReport::Reply> callback) {
-            calls.call_async(RetentionReport{}, {{}, 10s}, std::move(callback));
-          });
+      std::ignore = call_contents<std::monostate>([](ContentCalls& calls, Callback<std::monostate> callback) {
+        // An empty report has no list as its reply.
+        calls.call_async(RetentionReport{}, {{}, 10s},
+                         [callback = std::move(callback)](const auto& /*reply*/) mutable { callback({}); });
+      });
       world.run_for(200ms);
     }
   }
