@@ -45,9 +45,9 @@ def apply_next_version(source_directory: Path) -> None:
         r"  queue_message\(call\);",
         f"""  Call copy = call;
   auto* read = std::get_if<ReadCall>(&copy.body);
-  auto* mutation = read != nullptr ? read->chained_mutations.data() : std::get_if<Mutation>(&copy.body);
-  if (read != nullptr && read->chained_mutations.empty()) mutation = nullptr;
-  auto* create = mutation != nullptr ? std::get_if<CreateOperation>(&mutation->operation) : nullptr;
+  auto* copied = read != nullptr ? read->chained_mutations.data() : std::get_if<Mutation>(&copy.body);
+  if (read != nullptr && read->chained_mutations.empty()) copied = nullptr;
+  auto* create = copied != nullptr ? std::get_if<CreateOperation>(&copied->operation) : nullptr;
   if (create != nullptr && get_version() >= {version}) create->label.value = 7;
   queue_message(copy);""",
     )
