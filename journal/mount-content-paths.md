@@ -70,7 +70,8 @@ the mount cannot tell whether the kernel repeats the call or has already used it
 | The command stops and starts the servers | Rejected: they would get the mount's user, environment and control group |
 | It appends `[store]` to each `server.toml` and sends `SIGHUP`, and each server executes itself again | Chosen. The first mount takes 1.5 s |
 
-The first version executed at once, as after a storage error. With one server down, its shards then waited for that server. So the server stops cleanly first.
+With one server down, the first two versions left the shards waiting for it: one executed at once, as after a storage error, and the other stopped all servers cleanly at the same time, which leaves
+[no witness](clean-restart.md). So they stop cleanly, one after the other.
 
 ## What the deletion exposed
 

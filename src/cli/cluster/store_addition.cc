@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <map>
 #include <thread>
 
 #include "cli/cluster/cluster_files.h"
@@ -14,6 +13,7 @@
 #include "common/config/files.h"
 #include "common/config/store_config.h"
 #include "contents/store/backends/directory_backend.h"
+#include "fieldlock/client.h"
 
 namespace fieldlock {
 namespace {
@@ -21,7 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 /// A server that is paused for longer restarts when it continues.
-constexpr Duration restart_timeout = 10s;
+constexpr Duration restart_timeout = 20s;
 
 /// Each start of a server writes that file.
 fs::file_time_type read_start_time(const fs::path& server_directory) {
@@ -35,18 +35,28 @@ OrError<> append_store_table(const fs::path& config_path, const StoreConfig& sto
   return replace_file(config_path, *text + '\n' + format_store_table(store), private_file_mode);
 }
 
-/// A server that already has its store only reloads its certificate.
-OrError<> restart_servers(const fs::path& cluster_directory, Duration timeout) {
-  std::map<fs::path, fs::file_time_type> start_times;
-  for (const fs::path& directory : list_server_directories(cluster_directory)) {
+/// A server that already has its store only reloads its certificate. They restart one at a time, because
+/// after a simultaneous restart they would wait for any server that is down.
+OrError<> restart_servers(const fs::path& cluster_directory, const std::vector<ServerConfig>& servers,
+                          Duration timeout) {
+  auto cluster = Cluster::open(get_client_config_path(cluster_directory));
+  if (!cluster) return std::unexpected(cluster.error().message);
+  for (const ServerConfig& config : servers) {
+    const auto server = std::to_underlying(config.server);
+    const fs::path directory = get_server_directory(cluster_directory, server);
     const std::optional<ServerProcess> process = ServerProcess::find_server(directory);
     if (!process) continue;
-    start_times[directory] = read_start_time(directory);
+    const fs::file_time_type start_time = read_start_time(directory);
     if (OrError<> sent = process->send_signal(SIGHUP); !sent) return sent;
+    const auto has_restarted = [&] {
+      if (read_start_time(directory) == start_time) return false;
+      const auto status = cluster->get_status();
+      return status && status->servers.at(server).state == ServerState::up;
+    };
+    for (const TimePoint deadline = BootClock::now() + timeout;
+         BootClock::now() < deadline && !has_restarted();)
+      std::this_thread::sleep_for(20ms);
   }
-  for (const TimePoint deadline = BootClock::now() + timeout;
-       !start_times.empty() && BootClock::now() < deadline; std::this_thread::sleep_for(10ms))
-    std::erase_if(start_times, [](const auto& item) { return read_start_time(item.first) != item.second; });
   return {};
 }
 
@@ -83,7 +93,7 @@ OrError<> add_directory_store(const fs::path& cluster_directory, const fs::path&
     if (OrError<> appended = append_store_table(get_config_path(config), store); !appended) return appended;
     has_changed = true;
   }
-  return restart_servers(cluster_directory, has_changed ? restart_timeout : Duration{});
+  return restart_servers(cluster_directory, configs->servers, has_changed ? restart_timeout : Duration{});
 }
 
 }  // namespace fieldlock

@@ -119,13 +119,16 @@ void set_lock(const Request& request, const FileLock& lock, std::uint64_t handle
   const bool is_release = file_system.lock_owners.has_owner(lock) &&
                           (lock.mode != FileLockMode::exclusive || lock.kind == FileLockKind::flock);
   const bool lacks_space = is_release && !contents.publish_writes(request, handle);
+  const bool is_whole_file = lock.start == 0 && lock.length == 0;
+  // Writes that wait for space are not lost yet. After a failed unlock, SQLite would keep its other locks.
   const bool has_lost_writes =
       lock.mode == FileLockMode::unlocked &&
-      (file_system.lock_owners.take_write_error(lock, contents.get_error_count(handle)) || lacks_space);
+      (file_system.lock_owners.take_write_error(lock, contents.get_error_count(handle)) ||
+       (lacks_space && is_whole_file));
   if (lock.mode != FileLockMode::unlocked) {
     if (file_system.lock_owners.has_lost_locks(lock)) throw_errno(EIO);
     file_system.lock_owners.add_owner(lock, handle);
-  } else if (lock.start == 0 && lock.length == 0) {
+  } else if (is_whole_file) {
     file_system.lock_owners.remove_owner(lock);
   }
 

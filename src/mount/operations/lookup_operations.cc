@@ -321,7 +321,7 @@ void look_up_cached_name(const Request& request, const EntryName& name) {
   const Result<StatReply> reply =
       request.try_call_cluster(Stat{inode, Groups::simple}, request.get_unchecked_options());
   if (file_system.cached_names.find_inode(name) != inode) throw_errno(EINTR);
-  if (has_status(reply, Status::stale)) {
+  if (has_status(reply, Status::stale) || (reply && reply->attributes.link->link_count == 0)) {
     file_system.directories.record_lookup(name, {});
     file_system.file_names.erase_name(name, request.start_time);
     return request.reply_error(ENOENT);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
@@ -76,14 +77,22 @@ TEST_F(MountBenchmark, TwoGeneratorsPublishAndCompareFilesWhileAServerCrashes) {
 }
 
 TEST_F(MountBenchmark, DamagedContentsAreAViolation) {
-  ChildProcess generator{make_command({first_->get_root(), second_->get_root()})};
-  ASSERT_TRUE(wait_until([&] {
+  ChildProcess second{
+      make_command({second_->get_root()}, {"--process-count=2", "--process-index=1", "--run-id=test"})};
+  ChildProcess generator{
+      make_command({first_->get_root()}, {"--process-count=2", "--process-index=0", "--run-id=test"})};
+  ASSERT_TRUE(generator.wait_for_error_output("   1 s "));
+  // The comparison waits for both processes.
+  second.send_signal(SIGSTOP);
+  const bool has_damaged_files = wait_until([&] {
     // A writer may still have some of them open.
     return std::ranges::count_if(list_written_files(), [](const std::filesystem::path& path) {
              const Descriptor file{::open(path.c_str(), O_WRONLY | O_CLOEXEC)};
              return ::write(file.get(), "damage", 6) == 6 && ::fsync(file.get()) == 0;
            }) >= 10;
-  }));
+  });
+  second.send_signal(SIGCONT);
+  ASSERT_TRUE(has_damaged_files);
   const CommandResult result = generator.wait_for_exit();
   EXPECT_EQ(result.exit_code, 1);
   EXPECT_THAT(result.standard_output, HasSubstr("the contents differ"));
