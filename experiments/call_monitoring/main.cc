@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "server/runtime/metrics/process_exposition.h"
+#include "common/metrics/process_exposition.h"
 #include "server/session/call_monitor.h"
 #include "unit/locking/test_server.h"
 
