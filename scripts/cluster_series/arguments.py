@@ -82,9 +82,8 @@ def parse_arguments(description: str) -> tuple[argparse.Namespace, list[argparse
     cluster.add_argument("--servers", type=parse_hosts, default=[], metavar="HOST,...")
     cluster.add_argument("--config", type=Path, metavar="CLIENT_TOML", help="of a running cluster; read by machine 0")
     parser.add_argument("--generators", type=parse_hosts, required=True, metavar="HOST,...")
-    parser.add_argument("--stores", type=parse_hosts, default=[], metavar="HOST,...", help="of one S3 service")
+    parser.add_argument("--stores", type=parse_hosts, default=[], metavar="HOST,...", help="of one MinIO deployment")
     parser.add_argument("--minio", type=Path, default=Path("build/minio/bin/minio"), help="the executable")
-    parser.add_argument("--seaweed", type=Path, metavar="WEED", help="the executable of SeaweedFS, in place of MinIO")
     parser.add_argument("--index", type=int, required=True, help="of this machine among servers, generators and stores")
     parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"))
     parser.add_argument("--output-directory", type=Path, required=True)
@@ -96,8 +95,8 @@ def parse_arguments(description: str) -> tuple[argparse.Namespace, list[argparse
     series.hosts = series.servers + series.generators + series.stores
     if not ((series.servers or series.config) and series.generators and 0 <= series.index < len(series.hosts)):
         parser.error("--servers and --generators each need a host, and --index must be below the number of hosts")
-    if not series.seaweed and len(series.stores) > 1 and len(series.stores) % 2 != 0:
-        parser.error(f"--stores has {len(series.stores)} hosts; MinIO needs 1 or an even number")
+    if len(series.stores) > 1 and len(series.stores) % 2 != 0:
+        parser.error(f"--stores has {len(series.stores)} hosts; expected 1 or an even number")
     index = series.index - len(series.servers)
     series.generator_index = index if 0 <= index < len(series.generators) else None
     runs: list[argparse.Namespace] = []
