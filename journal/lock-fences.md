@@ -31,6 +31,11 @@ Expiring those records by time would let a mutation through after a longer pause
 
 A client used to start a new lease whenever it had no lock. A process that locks 1,000 times a second would have collected thousands of fences for one publication, so a lease is now reused until its renewal is due.
 
+## Whose fence it is
+
+`flock FILE COMMAND` runs a child, and after `flock NUMBER` only the shell has the lock, so fencing the locking process fenced neither. Following the chain of parents would cost several reads of `/proc` for each write, and miss the
+second form. An `flock` belongs to whoever has its descriptor, and an inherited one keeps its number. So the mount records that number and a process that has it, and asks `kcmp` whether a caller shares it.
+
 ## When a lease ends
 
 An overdue lease ends at a conflicting request, wait or `F_GETLK` of another client that has permission for it, or after an hour. Two checks cover the waiters: when a lease becomes overdue, and when a request conflicts. The second ends all overdue

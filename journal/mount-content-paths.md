@@ -33,8 +33,7 @@ of its mount, if it has `CAP_SYS_ADMIN`.
 ## Fences of file locks
 
 A mutation carries the fences of all locks of the calling process. Finding that process costs one `tgkill` for each process with a lock, or a read of `/proc` if there are more than 32, and nothing on a
-mount without locks. A write also confirms those locks before it is buffered, because a refused publication discards the buffered bytes of all the file's writers. A child that opens files itself is not fenced by its
-parent's lock: each mutation would have to read the chain of parents.
+mount without locks. A write also confirms those locks before it is buffered, because a refused publication discards the buffered bytes of all the file's writers. [Inherited locks](lock-fences.md#whose-fence-it-is) came later.
 
 The first version fenced only the holder. Then `lost_lock_mixes_sqlite_commits` read rows of two commits in one transaction: another process on the mount had filled the page
 cache, which the former holder reads without a request. The data directory's path prevents that by recognizing SQLite's lock bytes.

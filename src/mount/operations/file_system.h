@@ -26,6 +26,7 @@
 #include "mount/inode_cache/node_table.h"
 #include "mount/inode_cache/pending_unlinks.h"
 #include "mount/inode_cache/placeholder_inodes.h"
+#include "mount/inode_cache/raced_creates.h"
 #include "mount/inode_cache/rename_sources.h"
 #include "mount/inode_cache/submount_table.h"
 #include "mount/operations/directory_stream.h"
@@ -104,6 +105,7 @@ struct FileSystem {
   DirectoryTable directories;
   FileNameTable file_names;
   SubmountTable submounts{directories};
+  RacedCreates raced_creates;
   RenameSources rename_sources;
   PendingUnlinks pending_unlinks;
   PlaceholderInodes placeholders;

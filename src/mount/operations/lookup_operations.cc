@@ -198,6 +198,7 @@ void reply_to_lookup(const Request& request, const EntryName& name, const Result
         request.file_system.dentry_updater.has_submounts(directory, request.get_unchecked_options()))
       throw_errno(ENOMEM);
   }
+  request.file_system.raced_creates.record_lookup(request.deadline.caller_thread_id, name, reply.has_value());
   request.file_system.directories.record_lookup(name, reply ? reply->attributes.inode : InodeId{});
   const auto source = request.file_system.rename_sources.record_lookup(
       request.deadline.caller_thread_id, name, reply ? std::optional{reply->attributes.inode} : std::nullopt);
@@ -273,15 +274,18 @@ void start_lookup(const Request& request, const EntryName& name) {
       });
 }
 
-/// Only the absence of a name may come from `early`: the cluster decides the create or the rename that
-/// follows. The kernel would drop a dentry that this mount has given the name since.
+/// Only the absence of a name may come from an early lookup: the cluster decides the create or the rename
+/// that follows. The kernel would drop a dentry that this mount has given the name since.
+bool can_use_early_reply(FileSystem& file_system, const EntryName& name, const Result<StatReply>& reply) {
+  return has_status(reply, Status::not_found) && can_look_up_as_root(file_system, name.parent) &&
+         file_system.cached_names.find_inode(name) == InodeId{} &&
+         !file_system.raced_creates.is_reserved(name);
+}
+
 void finish_early_lookup(const Request& request, const EntryName& name, EarlyLookup& early) {
   request.wait_async<StatReply>([&](auto callback) { early.wait_for_result(std::move(callback)); },
                                 [name](const Request& completed, const Result<StatReply>& reply) {
-                                  FileSystem& file_system = completed.file_system;
-                                  if (has_status(reply, Status::not_found) &&
-                                      can_look_up_as_root(file_system, name.parent) &&
-                                      file_system.cached_names.find_inode(name) == InodeId{})
+                                  if (can_use_early_reply(completed.file_system, name, reply))
                                     return reply_to_lookup(completed, name, reply);
                                   start_lookup(completed, name);
                                 });
@@ -395,6 +399,7 @@ void get_directory_attributes(const Request& request, InodeId directory) {
   PendingMoves& moves = file_system.dentry_updater.get_pending_moves();
   if (site == CallSite::rename_walk || site == CallSite::path_walk) {
     moves.wait_for_moves(directory, site == CallSite::rename_walk, thread_id);
+    file_system.raced_creates.wait_for_lookups(thread_id);
   } else {
     moves.end_walk(thread_id);
   }

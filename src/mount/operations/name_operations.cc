@@ -163,6 +163,9 @@ void finish_unlink(const Request& request, InodeId inode) {
 }
 
 void handle_unlink(const Request& request, fuse_ino_t directory, const char* name) {
+  if (request.file_system.raced_creates.defer_unlink(request.deadline.caller_thread_id,
+                                                     {InodeId{directory}, name}))
+    throw_errno(ESTALE);
   check_alias_change(request, {InodeId{directory}, name});
   retain_xattrs(request, make_location(directory, name));
   const InodeId linked_inode = start_unlink(request, make_location(directory, name));

@@ -71,6 +71,9 @@ void handle_taken_name(const Request& request, const std::shared_ptr<Creation>& 
                                if (has_status(reply, Status::not_found))
                                  return send_create(completed, creation);
                                if (!has_status(reply, Status::stale)) check_result(reply);
+                               const Location& location = creation->call.location;
+                               completed.file_system.raced_creates.record_loss(
+                                   completed.deadline.caller_thread_id, {location.base, location.path});
                                throw_errno(ESTALE);
                              });
 }
