@@ -68,6 +68,24 @@ A cached `stat` had taken twice the time of 0.1.0's since the [permission checks
 alternating runs now gave 100, 106 and 109 µs, against 98, 95 and 96. Several concurrent callers get no colocation, and still pay for those requests.
 On a busy machine other threads starve the reader, and the gain shrinks.
 
+## With the content store and ACLs
+
+The target fell to 4 s for 100,000 files, which is 40 µs for each. **It is not met, and nothing was built for it.** An idle machine took 10.2 s with five requests for each file, so 20 µs for each request.
+`ls -l` within the directory now makes six: two checks of the directory, two lookups, a getattr and the ACL's getxattr. The mount sent 12,021 replies for 2,000 files, but made only 414 sends to the servers,
+so a listing with attributes would save little. In a profile at a load average of 65, replies took 23% of the mount's samples, reads of requests 12%, and opening and reading the caller's stack up to 16%.
+All `execute_async` calls together took 10%. So even a mount without any work of its own would miss the target: only fewer requests can reach it.
+
+| Option | Requests for each file | Why it was not built |
+|---|---|---|
+| The kernel caches directories | 4 | By projection 8 s, and it needs two assumptions on timing |
+| A short attribute timeout in a lookup's reply | 5 | An `fstat` could then use it while the mount is paused |
+| `EOPNOTSUPP` for ACLs while the cluster has none | 3 | The kernel's permission checks send the same request, and would fail |
+| `fieldlock run` sends a `stat` as one `ioctl` on the directory | 2 | It would repeat the kernel's permission checks, mount points and id mappings. It is the only safe way near the target |
+| `READDIRPLUS` with timeouts | 1 | It gives stale answers after a pause |
+
+A `stat` no longer waits for a writer on another mount, because it reports the last publication. `ls -l` of 200 logs, to each of which another mount appended ten times a second, took 0.60 s and then 0.17 and 0.18 s.
+It had taken 1.6 to 6 s. Those are single runs of a build with `-O1`, on three servers at a load average of 62, where 200 idle files took 0.65 and 0.42 s. So the target of 0.3 s needs a run on an idle machine.
+
 ## Tools
 
 [performance.md](../docs/performance.md#scans-and-tools) has the comparison. The largest losses against the local disk are the environment's creation and
