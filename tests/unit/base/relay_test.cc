@@ -213,6 +213,25 @@ TEST_F(RelayTest, TheIntervalOfRoundsFollowsTheRoundTripUpToALimit) {
   }
 }
 
+TEST_F(RelayTest, OnlyARoundWithFewMessagesTakesLessThanTheInterval) {
+  start_servers(16);
+  latency = 3ms;
+  const auto count_frames = [&](int message_count_per_step) {
+    frame_counts.clear();
+    for (int step = 0; step < 1200; ++step) {
+      // Server 0 hears from all others, and measures their round trip.
+      for (std::size_t index = 1; index < servers.size(); ++index)
+        servers[index].mesh.send(ServerId{0}, Channel::holder, std::uint64_t{});
+      run_for(step_duration, {1}, message_count_per_step);
+    }
+    return frame_counts[Link(0, 1)];
+  };
+  count_frames(1);
+  ASSERT_EQ(servers[0].mesh.get_round_interval(), 4ms);
+  EXPECT_EQ(count_frames(1), 1200U);
+  EXPECT_NEAR(count_frames(15), 1200ms / 4ms, RoundClock::burst_round_count);
+}
+
 /// Server 1 answers each message of server 0.
 class RoundTest : public RelayTest {
  public:
