@@ -64,7 +64,8 @@ The state costs about 10 µs for each inode on a busy host, so a million cached 
 | 101,170, after a reconfiguration of the superblock had dropped the unused dentries | 322 ms, and 2 inodes remained |
 
 The threshold is 50,000, because the drop also discards the cached pages of closed files. Likewise, the limit of the write buffer falls by a quarter at a time before the pause. Otherwise a stream refills its
-512 MiB between attempts. The gain of that step was not measured by itself.
+512 MiB between attempts. The gain of that step was not measured by itself. It first lowered `max_buffered_bytes` itself. Reading a later change showed that a file over its quota loses its
+waiting bytes at that limit, so the step has a limit of its own. Such a file cannot publish, and so makes a replacement fail.
 
 ### The subdirectory
 

@@ -149,8 +149,8 @@ Task<FileResult<std::uint64_t>> ContentFile::seek(std::uint64_t offset, SeekTarg
 // --- Changes
 
 bool ContentFile::has_buffer_space() const {
-  return loss_ || (!lacks_space() && !publisher_.is_full() &&
-                   context_.buffered_bytes < context_.options.max_buffered_bytes);
+  return loss_ ||
+         (!lacks_space() && !publisher_.is_full() && context_.buffered_bytes < context_.writer_limit_bytes);
 }
 
 FileResult<> ContentFile::check_change(std::optional<HandleId> handle, FileRange range) const {

@@ -87,6 +87,8 @@ class FileContext : public FileEnvironment {
   CacheBudget cache_budget;
   UnitPool unit_pool{scheduler, options.max_file_buffered_bytes};
   std::size_t buffered_bytes = 0;
+  /// Writers wait from this many on. It is lower than the option before a handover.
+  std::size_t writer_limit_bytes = options.max_buffered_bytes;
   WaitQueue buffer_waiters;  ///< Notified when `buffered_bytes` falls.
   std::size_t upload_count = 0;
   WaitQueue upload_waiters;

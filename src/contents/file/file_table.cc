@@ -108,7 +108,7 @@ Task<> FileTable::wait_for_buffer_space(ContentFile& file) {
     }
     file.request_publication();
     const TimePoint now = context_.scheduler.get_time();
-    if (context_.buffered_bytes >= context_.options.max_buffered_bytes &&
+    if (context_.buffered_bytes >= context_.writer_limit_bytes &&
         (!last_pressure_time_ || now >= *last_pressure_time_ + pressure_interval)) {
       last_pressure_time_ = now;
       for (auto& [inode, entry] : files_) entry.file->request_publication();

@@ -33,7 +33,7 @@ class FileTable {
   Task<FileResult<>> flush_all();
 
   // ContentService describes these. They are in saved_files.cc.
-  [[nodiscard]] bool shrink_buffers();
+  [[nodiscard]] FileResult<bool> shrink_buffers();
   void restore_buffer_limit();
   void set_recalls_paused(bool is_paused) { has_paused_recalls_ = is_paused; }
   [[nodiscard]] bool try_settle_files();
@@ -59,7 +59,6 @@ class FileTable {
 
   FileContext context_;
   AccessRecorder accesses_{context_};
-  const std::size_t max_buffered_bytes_ = context_.options.max_buffered_bytes;
   bool has_paused_recalls_ = false;
   std::shared_ptr<FileTable*> self_ = std::make_shared<FileTable*>(this);
   std::set<std::uint64_t> pending_creations_;

@@ -2,6 +2,8 @@
 
 #include "contents/file/saved_files.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "contents/file/file_table.h"
@@ -49,16 +51,23 @@ void ContentFile::restore_state(const SavedFile& saved) {
 }
 
 // Writers wait for a quarter of the buffer at a time.
-bool FileTable::shrink_buffers() {
-  std::size_t& limit = context_.options.max_buffered_bytes;
+FileResult<bool> FileTable::shrink_buffers() {
+  for (auto& [inode, entry] : files_) {
+    if (entry.file->lacks_space()) {
+      return make_file_error(
+          ENOSPC, fmt::format("the writes to inode {} wait for space in a quota or the content store",
+                              std::to_underlying(inode)));
+    }
+    entry.file->request_publication();
+  }
+  std::size_t& limit = context_.writer_limit_bytes;
   if (context_.buffered_bytes <= limit + max_block_bytes)
     limit = std::min(limit, std::max(shrunken_buffer_bytes, context_.buffered_bytes / 4 * 3));
-  for (auto& [inode, entry] : files_) entry.file->request_publication();
   return context_.buffered_bytes <= shrunken_buffer_bytes + max_block_bytes;
 }
 
 void FileTable::restore_buffer_limit() {
-  context_.options.max_buffered_bytes = max_buffered_bytes_;
+  context_.writer_limit_bytes = context_.options.max_buffered_bytes;
   context_.buffer_waiters.notify_all();
 }
 

@@ -342,7 +342,7 @@ ContentService::MemoryUsage ContentService::get_memory_usage() {
   });
 }
 
-bool ContentService::shrink_buffers() {
+FileResult<bool> ContentService::shrink_buffers() {
   return implementation_->run([&] { return implementation_->get_table().shrink_buffers(); });
 }
 

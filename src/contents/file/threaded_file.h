@@ -177,8 +177,8 @@ class ContentService {
   // --- The handover of the files to another process, which continues the session.
 
   /// Lowers the limit of the buffered bytes by one step, until restore_buffer_limit. Returns whether the
-  /// buffer is small.
-  [[nodiscard]] bool shrink_buffers();
+  /// buffer is small. Fails if a file's changes wait for space.
+  [[nodiscard]] FileResult<bool> shrink_buffers();
   void restore_buffer_limit();
   /// While paused, it gives up no exclusive lease on request. The servers repeat their recalls.
   void set_recalls_paused(bool is_paused);

@@ -29,7 +29,7 @@ void forget_unused_inodes(FileSystem& file_system) {
 
 }  // namespace
 
-void prepare_pause(FileSystem& file_system, TimePoint deadline, const std::stop_token& stop_token) {
+OrError<> prepare_pause(FileSystem& file_system, TimePoint deadline, const std::stop_token& stop_token) {
   const auto wait_for_next_poll = [&] {
     std::this_thread::sleep_for(preparation_poll_interval);
     return BootClock::now() < deadline && !stop_token.stop_requested();
@@ -41,9 +41,11 @@ void prepare_pause(FileSystem& file_system, TimePoint deadline, const std::stop_
     }
   }
   contents::ContentService& service = file_system.contents->get_service();
-  while (!service.shrink_buffers() && wait_for_next_poll()) {
-  }
+  contents::FileResult<bool> is_small = service.shrink_buffers();
+  while (is_small && !*is_small && wait_for_next_poll()) is_small = service.shrink_buffers();
   service.restore_buffer_limit();
+  if (!is_small) return std::unexpected(is_small.error().message);
+  return {};
 }
 
 MountPause::MountPause(FileSystem& file_system, Duration max_duration)

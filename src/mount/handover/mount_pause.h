@@ -8,8 +8,9 @@
 namespace fieldlock::mount {
 
 /// Makes a pause shorter, while the mount still serves: it publishes most buffered bytes, and makes the
-/// kernel forget its unused inodes if they are many.
-void prepare_pause(FileSystem& file_system, TimePoint deadline, const std::stop_token& stop_token);
+/// kernel forget its unused inodes if they are many. Fails if no pause could succeed.
+[[nodiscard]] OrError<> prepare_pause(FileSystem& file_system, TimePoint deadline,
+                                      const std::stop_token& stop_token);
 
 /// While it exists, the mount starts no request that it can postpone, and gives up no write lease.
 class MountPause {

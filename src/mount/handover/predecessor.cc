@@ -38,7 +38,8 @@ class Handover {
     const TimePoint deadline = BootClock::now() + request->timeout;
     const Duration drain_duration = std::min(request->max_pause / 2, max_drain_duration);
     for (unsigned attempt = 0;; ++attempt) {
-      prepare_pause(predecessor_.file_system, deadline, stop_token_);
+      if (OrError<> result = prepare_pause(predecessor_.file_system, deadline, stop_token_); !result)
+        return report_failure(result.error());
       std::string reason;
       {
         const TimePoint start_time = BootClock::now();

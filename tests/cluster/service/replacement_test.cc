@@ -311,6 +311,27 @@ TEST_F(Replacement, RefusesWhatCannotContinueTheMount) {
   write_path(mount.get_path("file"), "served");
 }
 
+TEST_F(Replacement, LosesNoWritesThatWaitForSpace) {
+  TestMount mount = start_mount("first");
+  mount.allow_diagnostics("fieldlock: ");
+  Client admin = cluster_->open_session();
+  take_value(admin.call(Mkdir{"/lab"}));
+  take_value(admin.call(SetQuota{.location = "/lab", .byte_limit = 1000}));
+  const Descriptor file = open_path(mount.get_path("lab/file"), O_WRONLY | O_CREAT);
+  const std::string block(100'000, 'x');
+  std::size_t byte_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    write_text(file, block);
+    byte_count += block.size();
+    return get_error_number(::fsync(file.get())) == EDQUOT;
+  }));
+  EXPECT_THAT(get_refusal({"--replace", mount.get_root()}), HasSubstr("wait for space in a quota"));
+  take_value(admin.call(RemoveQuota{"/lab"}));
+  ASSERT_TRUE(wait_until([&] { return ::fsync(file.get()) == 0; }));
+  mount.replace_process();
+  EXPECT_EQ(take_value(admin.stat("/lab/file")).attributes.size->size, byte_count);
+}
+
 TEST_F(Replacement, KeepsTheAccessOfOpenFilesUnderARestrictedCertificate) {
   Client admin = cluster_->open_session();
   take_value(admin.call(Mkdir{"/home", 0777}));
