@@ -139,7 +139,6 @@ TEST_F(Mount, FsyncPublishesTheSize) {
   EXPECT_EQ(read_path(second_->get_path("file")), "text");
 }
 
-// As tests/reproductions/short_timeout_never_recovers_writer.py.
 TEST_F(Mount, AMountWithATimeoutBelowTheLeaseTakesOverADeadWritersFile) {
   const TestMount mount{*cluster_, "short", get_data_directory(*cluster_), /*timeout_ms=*/1400};
   const Descriptor file = open_path(first_->get_path("file"), O_WRONLY | O_CREAT);
