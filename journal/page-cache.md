@@ -96,3 +96,8 @@ On User Mode Linux 6.1.176, 6.12.113 and 7.2.7, 54 scenarios passed once each. T
 - A last page that is mapped cannot be evicted, so a concurrent `read` can still return its padding. Unmapping it first needs an invalidation, which is what detaches it.
 - `O_DIRECT` reads into a shared mapping pin its pages, and no request shows that.
 - No kernel with full preemption, memory pressure or large folios was run.
+
+## An append that outlasts a recall
+
+An independent test, by a model, paused a caller for over 5 s between two requests of one append. The recall stopped waiting for the inode lock, and the second request was then moved behind another mount's bytes, without an error.
+Such a request now fails, so the call is short. A call that has sent no request yet is still moved whole.

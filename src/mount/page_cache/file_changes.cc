@@ -69,6 +69,7 @@ FileResult<> LeasedFile::write_bytes(const Caller& caller, WriteRequest request)
     if (request.is_direct) std::ignore = get_descriptor(call);  // For get_entry_size.
     wait_for_lease(call);
     apply_write(call, request);
+    write_call_.has_request = true;
   });
 }
 
@@ -80,9 +81,11 @@ bool LeasedFile::is_append_position(std::uint64_t offset) const {
 void LeasedFile::apply_write(Call& call, WriteRequest& request) {
   const std::uint64_t end = request.offset + request.bytes.size();
   if (request.offset != get_size()) {
-    if (is_append_position(request.offset)) return move_append(call, request);
-    if (request.offset == ambiguous_position_ || request.offset == kernel_size_) {
-      if (request.has_append_flag) return move_append(call, request);
+    const bool is_at_append_position = is_append_position(request.offset);
+    if (is_at_append_position || request.offset == ambiguous_position_ || request.offset == kernel_size_) {
+      // Another mount's bytes follow the earlier requests of an interrupted call.
+      if ((is_at_append_position || request.has_append_flag) && !write_call_.is_interrupted)
+        return move_append(call, request);
       record_lock_holder();
       start_restoration(/*takes_inode_lock=*/true);
       throw_error(EIO, "the write may be an append at an outdated size");

@@ -312,6 +312,7 @@ void LeasedFile::give_up_lease(Call& call, contents::RecallCause cause) {
     if (!restoring_thread_id_ && revocation_count_ == 0) break;
   }
   is_draining_ = true;
+  if (needs_inode_lock() && !is_inode_locked_) write_call_.is_interrupted = write_call_.has_request;
 
   // Where reads use iomap, a readahead that overlaps a decrease of `i_size` fills the pages beyond it with
   // zeros, and sends no request. A running write call could have locked such a page.

@@ -184,6 +184,9 @@ class LeasedFile final : public CachedFile,
     std::uint64_t kernel_size = 0;
     std::optional<std::uint64_t> offset;  ///< Of its first request.
     bool has_last_page_writeback = false;
+    /// It was between two of its requests when a recall stopped waiting for the inode lock.
+    bool is_interrupted = false;
+    bool has_request = false;
   };
 
   template <class Value>

@@ -25,6 +25,8 @@ SavedPages LeasedFile::save_state() {
                       .write_call_kernel_size = write_call_.kernel_size,
                       .write_call_offset = write_call_.offset,
                       .has_last_page_writeback = write_call_.has_last_page_writeback,
+                      .is_write_call_interrupted = write_call_.is_interrupted,
+                      .has_write_request = write_call_.has_request,
                       .has_sentinel = has_sentinel_,
                       .append_positions = append_positions_,
                       .max_distant_position = max_distant_position_,
@@ -56,7 +58,8 @@ void LeasedFile::restore_state(const SavedPages& saved) {
   lease_mode_ = opened.lease_mode;
   for (const Range pages : opened.resident_pages) resident_pages_.insert_range(pages);
   has_mapped_stores_ = opened.has_mapped_stores;
-  write_call_ = {opened.write_call_kernel_size, opened.write_call_offset, opened.has_last_page_writeback};
+  write_call_ = {opened.write_call_kernel_size, opened.write_call_offset, opened.has_last_page_writeback,
+                 opened.is_write_call_interrupted, opened.has_write_request};
   for (const auto& [thread_id, error] : opened.failed_preparations)
     failed_preparations_.emplace_back(thread_id, error);
   has_sentinel_ = opened.has_sentinel;

@@ -46,6 +46,8 @@ struct SavedOpenedFile {
   std::uint64_t write_call_kernel_size = 0;
   std::optional<std::uint64_t> write_call_offset;
   bool has_last_page_writeback = false;
+  bool is_write_call_interrupted = false;
+  bool has_write_request = false;
   std::vector<SavedFailedPreparation> failed_preparations;
   bool has_sentinel = false;
   std::vector<std::uint64_t> append_positions;

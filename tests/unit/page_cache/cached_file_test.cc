@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <thread>
 
 #include "mount/page_cache/sentinel.h"
 #include "unit/page_cache/fake_host.h"
@@ -254,6 +255,23 @@ TEST_F(CachedFileTest, RefusedLeaseFailsTheOpen) {
   host_.wait_for_event("request");
   host_.refuse_lease(EACCES);
   EXPECT_EQ(result.get().error().error_number, EACCES);
+}
+
+TEST_F(CachedFileTest, AnAppendThatOutlastsARecallFailsInsteadOfBeingTorn) {
+  const HandleId handle = open_file("aa", O_WRONLY | O_APPEND);
+  host_.lock_inode();
+  file_->prepare_write_call(make_caller());
+  ASSERT_TRUE(file_->write_bytes(make_caller(), {handle, 2, std::string{"bb"}, true}));
+  set_state(&HostState::inode_size, 4);
+  host_.start_recall(RecallCause::remote_writer);
+  while (list_events({"revoked"}).empty()) {
+    host_.access_state([](HostState& state) { state.time += 1s; });
+    std::this_thread::sleep_for(1ms);
+  }
+  set_state(&HostState::bytes, "aabbXX");
+  EXPECT_FALSE(file_->write_bytes(make_caller(), {handle, 4, std::string{"cc"}, true}));
+  host_.unlock_inode();
+  EXPECT_EQ(get_bytes(), "aabbXX");
 }
 
 TEST_F(CachedFileTest, RecallOfALostLeaseEndsBesideASeek) {
