@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "cli/maintenance/cut.h"
 
@@ -13,11 +14,20 @@ using Verdict = ScannedEntry::Verdict;
 constexpr std::size_t max_query_directory_count = 4096;
 /// With more, no query continues until they are taken, which bounds the memory for a wide tree.
 constexpr std::size_t max_pending_directory_count = 64 * 1024;
+/// The more entries are sorted by their inodes together, the fewer other inodes lie between those.
+constexpr std::size_t max_undecided_count = 1024 * 1024;
 constexpr std::size_t max_worker_count = 32;
 
 struct Directory {
   InodeId inode{};
   std::shared_ptr<const std::string> prefix;
+};
+
+struct UndecidedEntry {
+  InodeId inode{};
+  std::shared_ptr<const std::string> prefix;
+  std::string name;
+  FileType type = FileType::file;
 };
 
 /// The remaining pages of one FindQuery.
@@ -56,17 +66,49 @@ class TreeScanner {
 
   Task<OrError<>> run_worker() {
     while (true) {
-      std::optional<ShardWalk> walk = take_walk();
-      if (!walk && active_worker_count_ == 0) co_return {};
-      if (!walk) {
+      std::optional<Task<OrError<>>> task = take_task();
+      if (!task && active_worker_count_ == 0) co_return {};
+      if (!task) {
         co_await idle_workers_.wait(session_.get_scheduler());
         continue;
       }
       ++active_worker_count_;
-      if (const OrError<> result = co_await read_page(std::move(*walk)); !result) co_return result;
+      if (const OrError<> result = co_await *task; !result) co_return result;
       --active_worker_count_;
       idle_workers_.notify_all();
     }
+  }
+
+  std::optional<Task<OrError<>>> take_task() {
+    // Under a rate limit, the inodes of one second are read together.
+    const std::uint32_t max_rate = session_.get_options().max_entries_per_second;
+    const std::size_t max_count =
+        std::min<std::size_t>(max_undecided_count, max_rate != 0 ? max_rate : SIZE_MAX);
+    if (match_groups_.empty() && undecided_.size() < max_count) {
+      if (std::optional<ShardWalk> walk = take_walk()) return read_page(std::move(*walk));
+      if (active_worker_count_ != 0) return std::nullopt;
+    }
+    if (match_groups_.empty()) group_undecided_entries();
+    if (match_groups_.empty()) return std::nullopt;
+    Task<OrError<>> task = match_group(std::move(match_groups_.front()));
+    match_groups_.pop_front();
+    return task;
+  }
+
+  /// The groups of the shards alternate, so that all servers work.
+  void group_undecided_entries() {
+    std::ranges::sort(undecided_, {}, &UndecidedEntry::inode);
+    std::multimap<std::size_t, std::vector<UndecidedEntry>> groups_by_turn;
+    for (auto group = groups_by_turn.end(); !undecided_.empty(); undecided_.pop_front()) {
+      const bool is_same_shard =
+          group != groups_by_turn.end() &&
+          get_home_shard(group->second.front().inode) == get_home_shard(undecided_.front().inode);
+      if (!is_same_shard || group->second.size() == MatchQuery::max_inode_count)
+        group = groups_by_turn.insert({is_same_shard ? group->first + 1 : 0, {}});
+      group->second.push_back(std::move(undecided_.front()));
+    }
+    for (auto& [turn, entries] : groups_by_turn) match_groups_.push_back(std::move(entries));
+    if (!match_groups_.empty()) idle_workers_.notify_all();
   }
 
   /// The newest directories come first, so the walk is depth-first. The shards take turns.
@@ -113,55 +155,42 @@ class TreeScanner {
   }
 
   Task<OrError<>> handle_page(const std::vector<Directory>& directories, FindQuery::Result page) {
-    for (const ScannedEntry& entry : page.entries) {
-      if (entry.type != FileType::directory) continue;
-      const std::string& prefix = *directories.at(entry.directory_index).prefix;
-      add_directory(get_home_shard(entry.inode),
-                    {entry.inode,
-                     std::make_shared<std::string>(entry.name.empty() ? prefix : prefix + entry.name + '/')});
-    }
-    idle_workers_.notify_all();
-    if (const OrError<> decided = co_await decide_entries(page.entries); !decided) co_return decided;
     FoundBatch batch{.scanned_count = page.row_count};
     for (ScannedEntry& entry : std::exchange(page.entries, {})) {
-      if (entry.verdict != Verdict::matches) continue;
-      batch.entries.push_back({directories.at(entry.directory_index).prefix, std::move(entry.name),
-                               entry.inode, entry.type, entry.attributes});
+      const std::shared_ptr<const std::string>& prefix = directories.at(entry.directory_index).prefix;
+      if (entry.type == FileType::directory) {
+        add_directory(
+            get_home_shard(entry.inode),
+            {entry.inode,
+             entry.name.empty() ? prefix : std::make_shared<std::string>(*prefix + entry.name + '/')});
+      }
+      if (entry.verdict == Verdict::undecided) {
+        undecided_.push_back({entry.inode, prefix, std::move(entry.name), entry.type});
+      } else if (entry.verdict == Verdict::matches) {
+        batch.entries.push_back({prefix, std::move(entry.name), entry.inode, entry.type, entry.attributes});
+      }
     }
+    idle_workers_.notify_all();
     co_return co_await scan_.on_batch(std::move(batch));
   }
 
-  /// Asks the shards of the inodes that are not beside their names.
-  Task<OrError<>> decide_entries(std::vector<ScannedEntry>& entries) {
-    std::vector<ScannedEntry*> undecided;
-    for (ScannedEntry& entry : entries) {
-      if (entry.verdict == Verdict::undecided) undecided.push_back(&entry);
-    }
-    std::ranges::sort(undecided, {}, &ScannedEntry::inode);
-    std::vector<std::vector<ScannedEntry*>> groups;
-    for (ScannedEntry* entry : undecided) {
-      if (groups.empty() || get_home_shard(groups.back().front()->inode) != get_home_shard(entry->inode))
-        groups.emplace_back();
-      groups.back().push_back(entry);
-    }
-    co_return co_await session_.run_tasks(groups.size(), 4,
-                                          [&](std::size_t index) { return match_group(groups[index]); });
-  }
-
-  Task<OrError<>> match_group(const std::vector<ScannedEntry*>& entries) {
-    const ShardId shard = get_home_shard(entries.front()->inode);
+  Task<OrError<>> match_group(std::vector<UndecidedEntry> entries) {
+    const ShardId shard = get_home_shard(entries.front().inode);
     if (std::to_underlying(shard) >= cut_.get_shard_count()) co_return {};
     MatchQuery query{.filter = scan_.filter};
-    for (const ScannedEntry* entry : entries) query.inodes.push_back(entry->inode);
+    for (const UndecidedEntry& entry : entries) query.inodes.push_back(entry.inode);
     const OrError<MatchQuery::Result> matches = co_await cut_.query_shard(shard, std::move(query));
     if (!matches) co_return std::unexpected(matches.error());
     if (matches->size() != entries.size())
       co_return make_failure("shard {} sent malformed rows", std::to_underlying(shard));
+    FoundBatch batch;
     for (std::size_t index = 0; index < entries.size(); ++index) {
-      entries[index]->attributes = (*matches)[index];
-      entries[index]->verdict = (*matches)[index] ? Verdict::matches : Verdict::differs;
+      UndecidedEntry& entry = entries[index];
+      if (const std::optional<FoundAttributes>& attributes = (*matches)[index])
+        batch.entries.push_back(
+            {std::move(entry.prefix), std::move(entry.name), entry.inode, entry.type, attributes});
     }
-    co_return {};
+    co_return co_await scan_.on_batch(std::move(batch));
   }
 
   MaintenanceSession& session_;
@@ -171,6 +200,8 @@ class TreeScanner {
   std::size_t pending_count_ = 0;
   std::size_t next_shard_ = 0;
   std::deque<ShardWalk> unfinished_walks_;
+  std::deque<UndecidedEntry> undecided_;
+  std::deque<std::vector<UndecidedEntry>> match_groups_;  ///< Each is sorted, and on one shard.
   std::uint32_t page_row_count_ = FindQuery::max_page_row_count;
   std::size_t active_worker_count_ = 0;
   WaitQueue idle_workers_;

@@ -15,23 +15,22 @@ using Verdict = ScannedEntry::Verdict;
 constexpr std::size_t max_page_bytes = std::size_t{2} << 20U;
 /// Of an encoded ScannedEntry, without its name.
 constexpr std::size_t entry_bytes = 96;
-static_assert(max_page_bytes / entry_bytes <= MatchQuery::max_inode_count);
 
-/// Calls `on_match(index, attributes)` for each position of `inodes` that matches.
-void visit_matches(const PairSource& rows, std::span<const InodeId> inodes, const EntryFilter& filter,
-                   auto on_match) {
-  scan_inode_rows(rows, RowKind::inode, inodes, {},
-                  [&](std::size_t index, auto /*key*/, std::string_view value) {
-                    const InodeId inode = inodes[index];
-                    const std::optional<InodeRow> row = decode<InodeRow>(value);
-                    if (!row) return true;
-                    FoundAttributes attributes = make_found_attributes(row->select(inode, Groups::simple));
-                    if (!filter.matches_attributes(attributes)) return true;
-                    attributes.condition = make_unlink_condition(inode, *row);
-                    for (; index < inodes.size() && inodes[index] == inode; ++index)
-                      on_match(index, attributes);
-                    return true;
-                  });
+/// Calls `on_match(index, attributes)` for each position of `inodes` that matches. Returns as
+/// scan_inode_rows.
+std::size_t visit_matches(const PairSource& rows, std::span<const InodeId> inodes, const EntryFilter& filter,
+                          SparseRows sparse_rows, auto on_match) {
+  const auto visit_row = [&](std::size_t index, std::string_view /*key*/, std::string_view value) {
+    const InodeId inode = inodes[index];
+    const std::optional<InodeRow> row = decode<InodeRow>(value);
+    if (!row) return true;
+    FoundAttributes attributes = make_found_attributes(row->select(inode, Groups::simple));
+    if (!filter.matches_attributes(attributes)) return true;
+    attributes.condition = make_unlink_condition(inode, *row);
+    for (; index < inodes.size() && inodes[index] == inode; ++index) on_match(index, attributes);
+    return true;
+  };
+  return scan_inode_rows(rows, RowKind::inode, inodes, {}, visit_row, sparse_rows);
 }
 
 std::vector<FindQuery::RemotePart> list_remote_parts(const FindQuery& query, const PairSource& rows,
@@ -110,11 +109,15 @@ class PageBuilder {
     std::ranges::sort(local, {}, &std::pair<InodeId, Candidate*>::first);
     std::vector<InodeId> inodes;
     for (const auto& [inode, candidate] : local) inodes.push_back(inode);
-    visit_matches(rows_, inodes, query_.filter, [&](std::size_t index, const FoundAttributes& attributes) {
+    const auto add_match = [&](std::size_t index, const FoundAttributes& attributes) {
       local[index].second->verdict = Verdict::matches;
       local[index].second->attributes_index = attributes_.size();
       if (query_.with_attributes) attributes_.push_back(attributes);
-    });
+    };
+    // The client sorts the inodes of many pages together, which makes them denser.
+    for (std::size_t index = visit_matches(rows_, inodes, query_.filter, SparseRows::stop, add_match);
+         index < local.size(); ++index)
+      local[index].second->verdict = Verdict::undecided;
   }
 
   void add_entries() {
@@ -154,7 +157,7 @@ FindQuery::Result find_entries(const FindQuery& query, const PairSource& rows, S
 MatchQuery::Result match_inodes(const MatchQuery& query, const PairSource& rows) {
   if (query.inodes.size() > MatchQuery::max_inode_count || !std::ranges::is_sorted(query.inodes)) return {};
   MatchQuery::Result matches(query.inodes.size());
-  visit_matches(rows, query.inodes, query.filter,
+  visit_matches(rows, query.inodes, query.filter, SparseRows::seek,
                 [&](std::size_t index, const FoundAttributes& attributes) { matches[index] = attributes; });
   return matches;
 }

@@ -18,7 +18,7 @@ struct ScannedEntry {
   enum class Verdict : std::uint8_t {
     matches,
     differs,    ///< It is listed only because it is a directory.
-    undecided,  ///< Its inode is on another shard, and needs a MatchQuery.
+    undecided,  ///< It needs a MatchQuery: its inode is on another shard, or far from the page's others.
     last = undecided
   };
   std::uint32_t directory_index = 0;  ///< In FindQuery::directories.
@@ -55,7 +55,7 @@ struct FindQuery {
 /// EntryFilter::matches_attributes.
 struct MatchQuery {
   using Result = std::vector<std::optional<FoundAttributes>>;
-  static constexpr std::size_t max_inode_count = 32 * 1024;
+  static constexpr std::size_t max_inode_count = 16 * 1024;
   std::vector<InodeId> inodes;  ///< Sorted. They may repeat.
   EntryFilter filter;
 };

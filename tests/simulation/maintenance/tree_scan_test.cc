@@ -39,6 +39,7 @@ class TreeScanTest : public testing::Test {
     FoundFiles found;
     TreeScan scan{{std::make_shared<std::string>("/"), "top", top, FileType::directory}, filter, true};
     scan.on_batch = [&](FoundBatch batch) -> Task<OrError<>> {
+      ++batch_count;
       on_batch();
       for (const FoundEntry& entry : batch.entries)
         EXPECT_TRUE(found.emplace(entry.build_path(), entry.attributes.value()).second) << entry.build_path();
@@ -72,6 +73,7 @@ class TreeScanTest : public testing::Test {
 
   OperatedCluster cluster{1, OperatedCluster::make_configuration(3, 6), use_last_agent};
   InodeId top{};
+  int batch_count = 0;
   std::vector<std::string> files;
   const EntryFilter only_files{.types = {FileType::file}};
 };
@@ -105,12 +107,33 @@ TEST_F(TreeScanTest, AppliesEachCondition) {
   EXPECT_THAT(get_paths(run_scan({.name_pattern = "[dl]*"})), ElementsAre("/top/d1", "/top/d2", "/top/link"));
 }
 
+TEST_F(TreeScanTest, FindsFilesWhoseInodesAreFarApart) {
+  // These directories are on one shard, and none is large enough to split.
+  change(Mkdir{"/a"});
+  change(Mkdir{"/a/0"});
+  change(Mkdir{"/a/1"});
+  top = std::get<InodeReply>(cluster.execute(Mkdir{"/a/top"}).value()).inode;
+  std::vector<std::string> expected;
+  for (int index = 0; index < 2000; ++index) {
+    if (index % 40 != 0) {
+      change(Create{fmt::format("/a/{}/{}", index % 2, index)});
+      continue;
+    }
+    const std::string path = fmt::format("/top/{}", index);
+    change(Create{"/a" + path});
+    if (index % 120 == 0) continue;
+    change(SetSize{"/a" + path, 1});
+    expected.push_back(path);
+  }
+  EXPECT_THAT(get_paths(run_scan({.min_size = 1})), UnorderedElementsAreArray(expected));
+  EXPECT_EQ(batch_count, 3) << "the top, its page, and the matches of the undecided rest";
+}
+
 TEST_F(TreeScanTest, SeesOneInstantDespiteRenamesAndACrash) {
-  int batch_count = 0;
   int rename_count = 0;
   ClientProcess& client = cluster.clients.front();
   const auto disturb = [&] {
-    if (++batch_count == 10) cluster.world.schedule(0s, [&] { cluster.servers[0].crash(true); });
+    if (batch_count == 10) cluster.world.schedule(0s, [&] { cluster.servers[0].crash(true); });
     if (batch_count > 2) return;
     client.run_after(0s, [&, directory = fmt::format("/d{}", batch_count)] {
       client.execute(Rename{"/top" + directory, "/outside" + directory}, {},
