@@ -205,6 +205,7 @@ FileResult<> ContentFile::write_back(std::uint64_t offset, std::string_view byte
 
 FileResult<> ContentFile::start_truncation(HandleId handle, std::uint64_t size, const WriteFences& fences) {
   if (FileResult<> result = check_change(handle, {size, 0}); !result) return result;
+  if (const auto& error = publisher_.get_space_error(); error && size > size_) return std::unexpected(*error);
   size_ = size;
   allocated_bytes_ = std::min(size_, allocated_bytes_);
   mtime_ns_ = context_.scheduler.get_wall_time_ns();

@@ -169,6 +169,7 @@ class ContentFile final : private MapSource, private PublicationObserver {
   std::optional<LeaseRecall> flush_recall_;  ///< The latest.
   bool is_flush_recall_answered_ = false;
   std::optional<FileError> loss_;  ///< From the loss of the lock until the pages are revoked.
+  bool is_loss_reported_ = false;  ///< A release without space has already failed the writable handles.
 
   // The version of `view_`.
   bool has_view_ = false;

@@ -64,7 +64,11 @@ void ContentFile::finish_request(LeaseMode mode, FileResult<> result) {
 void ContentFile::release_lease() {
   if (mode_ != LeaseMode::exclusive) return;
   mode_ = LeaseMode::shared;
-  if (!loss_) publisher_.release();
+  if (loss_) return;
+  // The last attempt will probably fail too, which must not affect the handles that are opened meanwhile.
+  if (const auto& error = publisher_.get_space_error()) fail_writable_handles(*error);
+  is_loss_reported_ = lacks_space();
+  publisher_.release();
 }
 
 Task<FileResult<FileState>> ContentFile::refresh(std::optional<SizeGroup> known) {
@@ -149,7 +153,7 @@ void ContentFile::handle_commit(std::uint64_t version, std::int64_t mtime_ns) {
 }
 
 void ContentFile::handle_release() {
-  has_lock_ = summary_.has_writer = false;
+  has_lock_ = summary_.has_writer = is_loss_reported_ = false;
   changed_.notify_all();
   schedule_transitions();
 }
@@ -161,7 +165,7 @@ void ContentFile::handle_publication_failure(const FileError& error) {
 
 void ContentFile::lose_lock(const FileError& error) {
   context_.record("file.lock_lost");
-  if (publisher_.has_changes()) fail_writable_handles(error);
+  if (!std::exchange(is_loss_reported_, false) && publisher_.has_changes()) fail_writable_handles(error);
   publisher_.stop(error);
   has_lock_ = false;
   loss_ = error;

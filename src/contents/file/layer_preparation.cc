@@ -49,8 +49,12 @@ Task<> Publisher::split_large_hole(Layer& layer) {
       continue;
     }
     context_.record("file.hole_split");
-    layers_.push_front(
-        {.hole = {layer.hole.offset, max_hole_bytes}, .mtime_ns = layer.mtime_ns, .fences = layer.fences});
+    layers_.push_front({.hole = {layer.hole.offset, max_hole_bytes},
+                        .min_offset = layer.hole.offset,
+                        .is_superseded = layer.is_superseded,
+                        .is_dropped = layer.is_dropped,
+                        .mtime_ns = layer.mtime_ns,
+                        .fences = layer.fences});
     layer.hole = make_range(layer.hole.offset + max_hole_bytes, layer.hole.get_end());
     co_return;
   }
@@ -144,8 +148,11 @@ void Publisher::start_uploads(Layer& layer) {
 Task<> Publisher::run_upload(Layer& layer, Block block) {
   const CountGuard upload{layer.pending_upload_count, &progress_};
   FileResult<PublishedBlock> published = co_await upload_block(context_, layer.target, block);
-  while (!published && published.error().error_number == ENOSPC && can_wait_for_space()) {
+  while (!published && published.error().error_number == ENOSPC) {
+    if (layer.is_superseded) co_return drop_superseded_layers();
+    if (!can_wait_for_space()) break;
     co_await wait_for_space(std::move(published.error()));
+    if (layer.is_dropped) co_return;
     published = co_await upload_block(context_, layer.target, block);
   }
   if (published) {

@@ -55,6 +55,7 @@ void Publisher::write(std::uint64_t offset, std::string_view bytes, const WriteF
     }
     Layer& layer = *open_layer_;
     layer.writes.write(offset, part, context_.unit_pool);
+    layer.min_offset = std::min(layer.min_offset, offset);
     layer.mtime_ns = context_.scheduler.get_wall_time_ns();
     layer.fences.insert(fences.begin(), fences.end());
     layer.extent_counts.try_emplace(get_chunk_index(offset));
@@ -68,8 +69,12 @@ void Publisher::write(std::uint64_t offset, std::string_view bytes, const WriteF
 
 void Publisher::truncate(std::uint64_t size, const WriteFences& fences) {
   seal_open_layer();
+  if (std::ranges::all_of(layers_, [&](const Layer& earlier) { return earlier.min_offset >= size; })) {
+    for (Layer& earlier : layers_) earlier.is_superseded = true;
+    if (space_error_) drop_superseded_layers();
+  }
   Layer layer = make_layer(fences);
-  layer.new_size = size;
+  layer.new_size = layer.min_offset = size;
   queue_layer(std::move(layer));
 }
 
@@ -77,6 +82,7 @@ void Publisher::punch_hole(FileRange range, const WriteFences& fences) {
   seal_open_layer();
   Layer layer = make_layer(fences);
   layer.hole = range;
+  layer.min_offset = range.offset;
   queue_layer(std::move(layer));
 }
 
@@ -124,6 +130,7 @@ Future<FileResult<>> Publisher::flush() {
 
 void Publisher::release() {
   is_release_due_ = true;
+  space_waiters_.notify_all();
   seal_open_layer();
   start_commits();
 }
@@ -182,7 +189,30 @@ Task<> Publisher::wait_for_space(FileError error) {
   if (open_layer_) fail_flushes(*open_layer_);
   space_error_ = std::move(error);
   context_.buffer_waiters.notify_all();
-  co_await sleep_for(context_.scheduler, space_retry_interval);
+  const Future<> attempt = space_waiters_.wait(context_.scheduler);
+  const Timer timer{context_.scheduler, space_retry_interval, [this] { space_waiters_.notify_all(); }};
+  co_await attempt;
+}
+
+void Publisher::drop_superseded_layers() {
+  context_.record("file.layers_dropped");
+  for (Layer& layer : layers_) layer.is_dropped = layer.is_superseded;
+  space_error_.reset();
+  space_waiters_.notify_all();
+}
+
+void Publisher::replace_with_truncation(Layer& layer) {
+  const Layer& truncation = *std::ranges::find(layers_, false, &Layer::is_superseded);
+  layer.new_size = truncation.new_size;
+  layer.hole = {};
+  layer.units.clear();
+  layer.writes = {};
+  layer.mtime_ns = truncation.mtime_ns;
+  layer.fences = truncation.fences;
+  layer.publication = {.generation = generation_,
+                       .number = layer.publication.number,
+                       .new_size = layer.new_size,
+                       .mtime_ns = layer.mtime_ns};
 }
 
 Task<> Publisher::commit_layers() {
@@ -197,15 +227,21 @@ Task<> Publisher::commit_layers() {
     const bool should_release = is_release_due_ && layers_.size() == 1;
     Result<std::uint64_t> version;
     if (!layer.failure) {
+      if (layer.is_dropped) replace_with_truncation(layer);
       layer.publication.should_release = should_release;
-      layer.publication.can_wait_for_space = can_wait_for_space();
+      // A refused growth must not apply after its call has failed.
+      layer.publication.can_wait_for_space = !layer.new_size && can_wait_for_space();
       CallOptions options{.credentials = credentials_};
       options.lock_fences.assign(layer.fences.begin(), layer.fences.end());
       is_committing_ = true;
       version = co_await context_.change_contents(inode_, layer.publication, std::move(options));
       is_committing_ = false;
       if (!version && layer.publication.can_wait_for_space && is_lack_of_space(version.error().status)) {
-        co_await wait_for_space(convert_error(version.error()).error());
+        if (layer.is_superseded) {
+          drop_superseded_layers();
+        } else if (can_wait_for_space()) {
+          co_await wait_for_space(convert_error(version.error()).error());
+        }
         continue;
       }
       if (!version) layer.failure = describe_lost_changes(inode_, version.error());

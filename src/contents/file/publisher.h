@@ -81,6 +81,11 @@ class Publisher {
     std::optional<std::uint64_t> new_size;
     FileRange hole;
     WriteBuffer writes;
+    std::uint64_t min_offset = max_file_size_bytes;  ///< Of its changes, without those of compaction.
+    /// A queued truncation removes all changes of this layer and of the others before it.
+    bool is_superseded = false;
+    bool is_dropped =
+        false;  ///< It is superseded, and publishes that truncation instead, which needs no space.
 
     std::int64_t mtime_ns = 0;
     std::set<LockFence> fences;
@@ -117,6 +122,8 @@ class Publisher {
   [[nodiscard]] bool can_wait_for_space() const;
   /// Fails the flushes with `error`, and yields when the next attempt is due.
   Task<> wait_for_space(FileError error);
+  void drop_superseded_layers();
+  void replace_with_truncation(Layer& layer);
 
   Task<> commit_layers();
   void apply_first_layer(std::uint64_t version);
@@ -140,6 +147,7 @@ class Publisher {
   std::size_t prepared_count_ = 0;  ///< The leading ones that have their numbers.
   std::size_t buffered_bytes_ = 0;
   WaitQueue progress_;
+  WaitQueue space_waiters_;
 
   TaskScope upload_tasks_;
   TaskScope preparation_task_;

@@ -444,6 +444,30 @@ TEST(FileScenarioTest, AFullStoreFailsFlushesAndWritesButKeepsTheBufferUntilItHa
   }
 }
 
+TEST(FileScenarioTest, ATruncationOnAFullStoreDropsOnlyTheWritesThatItCutsOff) {
+  for (const bool is_flushed : {false, true}) {
+    for (const std::size_t size : {10'000, 100'000}) {
+      FileScenario scenario;
+      const OpenFile writer = scenario.create_with("old");
+      scenario.bucket.faults.is_full = true;
+      EXPECT_TRUE(scenario.call(writer, &OpenFile::write, 3, make_bytes(size)));
+      if (is_flushed) {
+        EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::flush)), ENOSPC);
+        EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::truncate, mib)), ENOSPC);
+        EXPECT_EQ(scenario.read_all(writer).value().size(), size + 3);
+      }
+      EXPECT_TRUE(scenario.call(writer, &OpenFile::truncate, 3));
+      EXPECT_EQ(scenario.read_published(writer.inode), "old");
+
+      EXPECT_TRUE(scenario.call(writer, &OpenFile::write, 3, make_bytes(size)));
+      EXPECT_EQ(get_error_number(scenario.call(writer, &OpenFile::truncate, 4)), ENOSPC);
+      scenario.bucket.faults.is_full = false;
+      EXPECT_TRUE(scenario.call(writer, &OpenFile::flush));
+      EXPECT_EQ(scenario.read_published(writer.inode), "old" + make_bytes(size).substr(0, 1));
+    }
+  }
+}
+
 TEST(FileScenarioTest, TheLastCloseOnAFullStoreFailsAndKeepsThePublishedBytes) {
   for (const std::size_t size : {10'000, 100'000}) {
     FileScenario scenario;
