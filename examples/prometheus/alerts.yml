@@ -100,6 +100,11 @@ groups:
         expr: fieldlock_out_of_space == 1
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses new files with ENOSPC."}
+      - alert: FieldlockQuotaExceeded
+        expr: sum(rate(fieldlock_operations_total{status="EDQUOT"}[5m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Calls fail with EDQUOT. Run fieldlock quota list."}
       - alert: FieldlockRebuilding
         expr: fieldlock_rebuilding == 1
         labels: {severity: warning}

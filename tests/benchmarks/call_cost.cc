@@ -153,12 +153,14 @@ class CallBenchmark final : private Transport, private ClientTransport {
 void measure_operations(bool has_quota) {
   CallBenchmark benchmark;
   const CallOptions root{{.uid = 0, .gid = 0}};
-  if (has_quota) benchmark.run_calls({SetQuota{"/", 1'000'000, std::uint64_t{1} << 40U}}, root);
   std::string directory;
   for (int depth = 1; depth <= 6; ++depth) {
     directory += "/directory";
     benchmark.run_calls({Mkdir{directory, 0777, depth == 6 ? 8U : 1U}}, root);
   }
+  // The root's subdirectories go to pseudo-random shards, and this one to another than `directory`.
+  benchmark.run_calls({Mkdir{"/scratch", 0777}}, root);
+  if (has_quota) benchmark.run_calls({SetQuota{"/", 1'000'000, std::uint64_t{1} << 40U}}, root);
   const auto make_path = [&](std::size_t index, std::string_view suffix) {
     return fmt::format("{}/sample-000042.chromosome-17.aligned-{:08}.cram{}", directory, index, suffix);
   };
@@ -173,8 +175,6 @@ void measure_operations(bool has_quota) {
   benchmark.measure_operation("stat_hit", [&](std::size_t index) { return Stat{make_path(index % 16, "")}; });
   benchmark.measure_operation("unlink", [&](std::size_t index) { return Unlink{make_path(index, "")}; });
 
-  // The root's subdirectories go to pseudo-random shards, and this one to another than `directory`.
-  benchmark.run_calls({Mkdir{"/scratch", 0777}}, root);
   const auto make_scratch_path = [](std::size_t index) { return fmt::format("/scratch/{}", index); };
   fmt::print("Files that are created on another shard:\n");
   benchmark.measure_operation("create", [&](std::size_t index) { return Create{make_scratch_path(index)}; });

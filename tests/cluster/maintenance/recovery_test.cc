@@ -142,6 +142,7 @@ TEST_F(Recovery, OneCurrentServerOfThreeHasTheWholeTreeAndItsContents) {
   const std::filesystem::path local_path = sandbox.get_temporary_directory() / "local";
   take_value(replace_file(local_path, bytes, private_file_mode));
   run_report(*source, {"put", "--uid", "0", local_path, "/contents"});
+  take_value(source->open_session().call(SetQuota{"/", 5000}));
   const Tree expected_tree = list_tree(*source);
   source->kill_servers({0, 2});
 
@@ -159,6 +160,12 @@ TEST_F(Recovery, OneCurrentServerOfThreeHasTheWholeTreeAndItsContents) {
   }
   EXPECT_TRUE(target->run_cli({"cat", "--uid", "0", "/contents"}).standard_output == bytes);
   EXPECT_EQ(run_report(*target, {"scrub", "--objects"}).at("verified_object_count"), 1);
+  Client client = target->open_session();
+  // It changes no limit, and returns when the quota has counted its tree.
+  take_value(client.call(SetQuota{"/"}));
+  const Quota quota = take_value(client.call(GetQuota{"/"})).quotas.at(0);
+  EXPECT_EQ(quota.file_limit, 5000U);
+  EXPECT_EQ(quota.file_count, tree.size());
 
   std::filesystem::remove(backup_path);
   EXPECT_THAT(run_recover({2}).standard_output, HasSubstr(R"("uncertain_shards":[0,1,2,3,4,5])"));
