@@ -131,6 +131,31 @@ TEST_F(QuotaTest, ConcurrentTransactionsStopExactlyAtTheLimit) {
   EXPECT_EQ(count_successes(renames), 10U);
 }
 
+TEST_F(QuotaTest, RenamesBetweenShardsFreeNothing) {
+  constexpr int file_count = 12;
+  call(Mkdir{"/q/a", 0777, 2});
+  call(Mkdir{"/q/b", 0777, 2});
+  call(SetQuota{"/q", file_count + 2});
+  ASSERT_EQ(count_successes(make_requests<Create>("/q/a/", file_count)), file_count);
+  ClientProcess& renamer = add_client(ServerId{2});
+  bool should_stop = false;
+  int running_count = file_count;
+  const std::function<void(Rename)> rename_repeatedly = [&](const Rename& rename) {
+    renamer.execute(rename, {}, [&, rename](const HistoryRecord& record) {
+      EXPECT_EQ(get_status(record), Status::ok);
+      if (!should_stop) return rename_repeatedly({rename.new_location, rename.location});
+      --running_count;
+    });
+  };
+  renamer.run_after(0s, [&] {
+    for (int index = 0; index < file_count; ++index)
+      rename_repeatedly({fmt::format("/q/a/{}", index), fmt::format("/q/b/{}", index)});
+  });
+  for (int index = 0; index < 150; ++index) EXPECT_EQ(try_call(Create{"/q/f"}), Status::quota_exceeded);
+  should_stop = true;
+  ASSERT_TRUE(world.run_until([&] { return running_count == 0; }, 30s));
+}
+
 TEST_F(QuotaTest, TheLimitHoldsIfAServerCrashesDuringARound) {
   call(SetQuota{"/q", 500});
   crash_server_at("quota.allowances_recalled", 1);
@@ -227,6 +252,26 @@ TEST_F(QuotaTest, ANewQuotaCountsItsTreeAlthoughTheManagerCrashes) {
   EXPECT_EQ(crash_count, 1U);
   EXPECT_EQ(read_usage("/q/d99/e"), std::pair(300, 300));
   EXPECT_EQ(try_call(Create{"/q/d7/e/g"}), Status::quota_exceeded);
+}
+
+TEST_F(QuotaTest, ANewQuotaMissesNoDirectoryThatIsRenamedMeanwhile) {
+  constexpr int directory_count = 400;
+  ASSERT_EQ(count_successes(make_requests<Mkdir>("/q/d", directory_count)), directory_count);
+  std::vector<AnyRequest> creates;
+  std::vector<AnyRequest> renames;
+  for (int index = 0; index < directory_count; ++index) {
+    creates.emplace_back(Create{fmt::format("/q/d{}/f", index)});
+    renames.emplace_back(Rename{fmt::format("/q/d{}", index), fmt::format("/q/e{}", index)});
+  }
+  ASSERT_EQ(count_successes(creates), directory_count);
+  ClientProcess& administrator = add_client(ServerId{2});
+  administrator.run_after(
+      0s, [&] { administrator.execute(SetQuota{"/q"}, {}, [](const HistoryRecord& /*record*/) {}); });
+  ASSERT_TRUE(world.run_until([&] { return world.get_counters().get("quota.directory_tagged") != 0; }, 30s));
+  EXPECT_THAT(execute_concurrently(clients.front(), renames),
+              testing::Contains(testing::ResultOf(get_status, Status::cross_device)));
+  call(SetQuota{"/q"});
+  EXPECT_EQ(read_usage("/q"), std::pair(2 * directory_count, 0));
 }
 
 TEST_F(QuotaTest, AResentChangeAppliesOnce) {

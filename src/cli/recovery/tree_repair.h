@@ -12,7 +12,8 @@ namespace fieldlock {
 /// The rows that refer to other shards. A row of any other kind refers only to its own shard, whose copy is
 /// consistent.
 inline constexpr std::array repaired_row_kinds{RowKind::entry,     RowKind::inode, RowKind::link,
-                                               RowKind::directory, RowKind::part,  RowKind::layout};
+                                               RowKind::directory, RowKind::part,  RowKind::layout,
+                                               RowKind::usage};
 
 struct TreeRepairOptions {
   std::string orphan_directory_name;  ///< In the root. It is created only if there is an orphan.

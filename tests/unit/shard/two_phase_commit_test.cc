@@ -11,24 +11,11 @@
 #include "server/transaction/ownership_conditions.h"
 #include "server/transaction/participant.h"
 #include "unit/locking/test_server.h"
+#include "unit/shard/fake_ownership_cache.h"
 #include "unit/shard/test_shard.h"
 
 namespace fieldlock {
 namespace {
-
-class FakeOwnershipCache final : public OwnershipCache {
- public:
-  std::optional<OwnershipGroup> find_ownership(InodeId /*directory*/) override { return ownership; }
-  std::optional<OwnershipGroup> find_ownership_lower_bound(InodeId /*directory*/) override {
-    return std::nullopt;
-  }
-  Task<> fetch_ownership(InodeId /*directory*/) override {
-    if (fetch_end) co_await *fetch_end;
-  }
-
-  std::optional<OwnershipGroup> ownership;
-  std::optional<Future<>> fetch_end;
-};
 
 class TwoPhaseCommitTest : public testing::Test {
  protected:
