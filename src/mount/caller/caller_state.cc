@@ -19,6 +19,8 @@
 #include <cstdio>
 #include <fstream>
 #include <iterator>
+#include <memory>
+#include <mutex>
 #include <sstream>
 #include <string>
 #include <string_view>
@@ -103,6 +105,22 @@ std::optional<std::vector<iovec>> list_write_buffers(pid_t thread_id, const Syst
   return is_vectored ? read_writer_memory(timeout, read_buffers) : read_buffers();
 }
 
+/// `file` is the stack of `thread_id`. Returns nothing if it cannot be read.
+std::optional<CallSite> poll_call_site(pid_t thread_id, ThreadFile& file) {
+  const TimePoint deadline = BootClock::now() + max_stack_wait;
+  while (true) {
+    const bool is_last_attempt = BootClock::now() >= deadline;
+    const std::optional<std::string_view> stack = file.read_text();
+    if (!stack) return std::nullopt;
+    const CallSite site = parse_call_site(*stack);
+    if (site != CallSite::unknown) return site;
+    if (is_last_attempt) break;
+  }
+  // read_system_call waits until a preempted thread sleeps.
+  std::ignore = read_system_call(thread_id);
+  return parse_call_site(file.read_text().value_or(""));
+}
+
 }  // namespace
 
 bool is_thread_of(pid_t process_id, pid_t thread_id) {
@@ -154,31 +172,27 @@ std::vector<std::uint32_t> read_supplementary_gids(pid_t thread_id) {
   return {};
 }
 
+// A path walk reads its thread's stack for each component, and an open costs half as much as a read.
 CallSite read_call_site(pid_t thread_id) {
-  // A path walk reads one thread's stack for each component, and the open costs half as much as the read.
-  struct StackFile {
-    pid_t thread_id;
-    ThreadFile file{thread_id, "stack"};
+  struct Slot {
+    std::mutex mutex;
+    pid_t thread_id = 0;
+    std::unique_ptr<ThreadFile> file;
   };
-  thread_local std::optional<StackFile> latest;
-  if (latest && latest->thread_id == thread_id) {
-    // The id may be that of a new thread.
-    const CallSite site = parse_call_site(latest->file.read_text().value_or(""));
-    if (site != CallSite::unknown) return site;
+  static std::array<Slot, 128> slots;
+  Slot& slot = slots.at(static_cast<std::size_t>(thread_id) % slots.size());
+  const std::unique_lock lock{slot.mutex, std::try_to_lock};
+  if (lock && slot.file && slot.thread_id == thread_id) {
+    // It fails if the id is now that of a new thread.
+    if (const std::optional<CallSite> site = poll_call_site(thread_id, *slot.file)) return *site;
   }
-  ThreadFile& file = latest.emplace(thread_id).file;
-  const TimePoint deadline = BootClock::now() + max_stack_wait;
-  while (true) {
-    const bool is_last_attempt = BootClock::now() >= deadline;
-    const std::optional<std::string_view> stack = file.read_text();
-    if (!stack) return CallSite::unknown;
-    const CallSite site = parse_call_site(*stack);
-    if (site != CallSite::unknown) return site;
-    if (is_last_attempt) break;
+  auto file = std::make_unique<ThreadFile>(thread_id, "stack");
+  const CallSite site = poll_call_site(thread_id, *file).value_or(CallSite::unknown);
+  if (lock) {
+    slot.thread_id = thread_id;
+    slot.file = std::move(file);
   }
-  // read_system_call waits until a preempted thread sleeps.
-  std::ignore = read_system_call(thread_id);
-  return parse_call_site(file.read_text().value_or(""));
+  return site;
 }
 
 std::optional<ThreadState> read_thread_state(pid_t thread_id) {

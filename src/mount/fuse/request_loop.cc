@@ -59,7 +59,7 @@ void RequestLoop::handle_stop_signals() {
 
 // Polling saves a wake-up per request, but on a small machine it would take the core of the caller.
 RequestLoop::RequestLoop()
-    : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 4, 2, 8)),
+    : max_reader_count_(std::clamp<std::size_t>(get_usable_core_count() / 2, 2, 16)),
       spin_duration_(get_usable_core_count() >= 8 ? 200us : 0us),
       load_(get_usable_core_count()) {}
 
