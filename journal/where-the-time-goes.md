@@ -86,5 +86,5 @@ The saturated rate was lower in all three pairs, by 17% in the quiet one, so it 
 link group's lock in each change of size; none has been measured by itself. The mounts did not change beyond the spread, although their contents are now synced at each close.
 
 `STORE=s3 FAULTS=1 PRELOAD=100000 scripts/measure-mounts 16:1000:60` ran once on ca9cd8c5, with 16 servers, 16 mounts and MinIO on one machine. A server and a mount were killed, and MinIO was paused for 5 s.
-All 23,922 closed files were read back through another mount, without a violation. But it published only 380 of the 1,000 offered files/s, also before the first fault. The cause is not known. The 3,067 failed jobs
+All 23,922 closed files were read back through another mount, without a violation. But it published only 380 of the 1,000 offered files/s, also before the first fault. [The cause](directory-aliases.md#s3) was the count of PUTs. The 3,067 failed jobs
 began with the mount's kill.
