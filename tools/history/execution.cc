@@ -187,6 +187,7 @@ void Execution::add_counter_delta(CounterBounds& counter, Range range) {
   auto delta = std::ranges::find(trace_.deltas, &counter, &Delta::counter);
   if (delta == trace_.deltas.end()) delta = trace_.deltas.insert(delta, {&counter});
   delta->range = delta->range + range;
+  delta->partial_range = delta->partial_range + range.unite({});
 }
 
 }  // namespace fieldlock::history

@@ -30,6 +30,7 @@ struct Write {
 struct Delta {
   CounterBounds* counter = nullptr;
   Range range;
+  Range partial_range;  ///< The sum of any subset of the changes that `range` combines.
 };
 
 struct LoggedDelta : GroupDelta {

@@ -34,6 +34,28 @@ void QuotaChecker::add_change(const Call& call, InodeId directory) {
   }
 }
 
+void QuotaChecker::add_replacements(const Call& call, const std::vector<Trace>& explanations) {
+  for (const Trace& trace : explanations) {
+    for (const Delta& delta : trace.deltas) {
+      const Range excess = subtract_ends(delta.partial_range, delta.range.unite({}));
+      if (excess == Range{}) continue;
+      std::int64_t& byte_count = replaced_byte_counts_[delta.counter][&call];
+      byte_count = std::max({byte_count, -excess.low, excess.high});
+    }
+  }
+}
+
+std::int64_t QuotaChecker::get_byte_margin(const Subtree& subtree, Time since) {
+  std::int64_t margin = 0;
+  for (const InodeId inode : subtree.directories) {
+    for (const auto& [call, byte_count] :
+         replaced_byte_counts_[&model_.get_directory(inode).get_bounds(Statistic::byte_count)]) {
+      if (call->status == Status::unknown || call->end >= since) margin += byte_count;
+    }
+  }
+  return margin;
+}
+
 Range QuotaChecker::get_limits(const std::vector<LimitChange>& changes, Time since) {
   Time latest_start = min_time;
   for (const LimitChange& change : changes) {
@@ -104,7 +126,8 @@ void QuotaChecker::check_limits(const Call& call) {
 }
 
 bool QuotaChecker::may_exceed_limit(InodeId top, const Call& call, const Evaluation& successes) {
-  const Subtree subtree = sum_subtree(top, call.start);
+  Subtree subtree = sum_subtree(top, call.start);
+  subtree.usage[byte_index].high += get_byte_margin(subtree, call.start);
   const QuotaModel& quota = quotas_.at(top);
   // The bytes of a replaced file are not offset against those that the call brings in.
   const bool may_replace = std::holds_alternative<Rename>(*call.request) ||
@@ -149,7 +172,9 @@ void QuotaChecker::check_reply(const Call& call, const QuotaReply& reply) {
         quotas_.at(*top).enforcement_time >= call.start)
       continue;
     const Subtree subtree = sum_subtree(*top, call.start);
-    const auto& [files, bytes] = subtree.usage;
+    const std::int64_t margin = get_byte_margin(subtree, call.start);
+    const Range files = subtree.usage[0];
+    const Range bytes = subtree.usage[byte_index] + Range{-margin, margin};
     ++report_.get_counts(Check::quota).case_count;
     if (files.contains(quota.file_count) && (subtree.has_untracked_bytes || bytes.contains(quota.byte_count)))
       continue;

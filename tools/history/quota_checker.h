@@ -19,6 +19,8 @@ class QuotaChecker {
   void add_link(const Call& call) { first_link_time_ = std::min(first_link_time_, call.start); }
   /// `call` is a SetQuota or a RemoveQuota that starts now. `directory` is zero if it is uncertain.
   void add_change(const Call& call, InodeId directory);
+  /// Records the possible executions of `call` that both remove and add bytes in one directory.
+  void add_replacements(const Call& call, const std::vector<Trace>& explanations);
 
   // Each of these follows the end of `call`.
 
@@ -53,6 +55,9 @@ class QuotaChecker {
   /// Returns the limits that may have applied at some time from `since` on.
   [[nodiscard]] static Range get_limits(const std::vector<LimitChange>& changes, Time since);
   [[nodiscard]] Subtree sum_subtree(InodeId top, Time since);
+  /// Returns the bytes by which the usage since `since` may lie outside `subtree.usage`, because shards
+  /// report at different times and a replacement removes and adds bytes on different shards.
+  [[nodiscard]] std::int64_t get_byte_margin(const Subtree& subtree, Time since);
   /// Returns whether some chain of possible parents leads from `directory` to `goal` and avoids `excluded`.
   [[nodiscard]] bool may_reach(InodeId directory, InodeId goal, InodeId excluded, Time since);
   [[nodiscard]] bool may_exceed_limit(InodeId top, const Call& call, const Evaluation& successes);
@@ -61,6 +66,8 @@ class QuotaChecker {
   Report& report_;
   std::vector<InodeId> directories_{root_inode};
   std::map<InodeId, QuotaModel> quotas_;
+  /// For each counter and call, the bytes that the call both removes and adds.
+  std::map<const CounterBounds*, std::map<const Call*, std::int64_t>> replaced_byte_counts_;
   Time first_link_time_ = max_time;
   bool has_uncertain_quota_ = false;
 };

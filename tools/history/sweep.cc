@@ -222,6 +222,7 @@ void Sweep::attribute_refused_writes(CallIndex index) {
 void Sweep::announce(CallIndex index, OpenMutation& mutation, const Evaluation& evaluation) {
   if (!evaluation.is_complete) switch_to_incremental_search(index, mutation);
   for (Register* source : evaluation.sources) subscribe(index, mutation, *source);
+  quotas_.add_replacements(calls_[index], evaluation.explanations);
   for (const Version* added : mutation.effects.announce(evaluation.explanations, now_)) {
     Register* changed = added->owner;
     if (const std::optional<Check> check = find_attribution(calls_[index])) {

@@ -49,5 +49,20 @@ TEST(QuotaCheck, AnAcknowledgedRemovalFreesTheQuota) {
       history.with(21, 30, Create{"/d/g"}, make_error(Status::quota_exceeded)).violates(Check::quota));
 }
 
+TEST(QuotaCheck, AReplyMayIncludeHalfOfAReplacementOnlyWhileItIsConcurrent) {
+  const auto history = make_history(9)
+                           .with(3, 4, SetSize{"/d/f", 8})
+                           .with(10, 20, PublishFile{.location = "/d/f", .size = 3}, InodeReply{other_inode});
+  const auto read_at = [&](std::int64_t start, std::uint64_t byte_count) {
+    const Quota quota{directory_inode, "/d", 9, std::nullopt, 1, byte_count};
+    return history.with(start, start + 1, GetQuota{"/d"}, QuotaReply{{quota}});
+  };
+  EXPECT_TRUE(read_at(15, 0).passes(Check::quota));
+  EXPECT_TRUE(read_at(15, 11).passes(Check::quota));
+  EXPECT_TRUE(read_at(15, 12).violates(Check::quota));
+  EXPECT_TRUE(read_at(21, 3).passes(Check::quota));
+  EXPECT_TRUE(read_at(21, 0).violates(Check::quota));
+}
+
 }  // namespace
 }  // namespace fieldlock::history
