@@ -12,11 +12,18 @@
 namespace fieldlock::cli {
 namespace {
 
-/// The copy of a small file mostly waits for its four commits.
+/// The copy of a small file mostly waits for its commits.
 constexpr unsigned max_thread_count = 128;
 constexpr std::uint64_t slice_bytes = std::uint64_t{1} << 20U;
 constexpr std::size_t max_file_get_count = 16;
 constexpr Duration get_retry_delay = 200ms;
+
+/// Returns whether the bytes are few, and no hole precedes any.
+bool fits_one_mutation(const BackupInode& source) {
+  std::uint64_t byte_count = 0;
+  for (const Extent& extent : source.extents) byte_count += extent.range.length;
+  return byte_count <= max_published_bytes && byte_count == source.extents.back().range.get_end();
+}
 
 }  // namespace
 
@@ -31,7 +38,8 @@ class ContentRestorer::ExtentReader {
     while (!fetches_.empty()) take_fetch();
   }
 
-  Result<void> copy_to(contents::FileWriter& writer) {
+  /// Calls `write(offset, bytes)`, which returns Result<void>.
+  Result<void> read_slices(auto write) {
     while (extent_ != source_.extents.end() || !fetches_.empty()) {
       while (extent_ != source_.extents.end() && fetches_.size() < max_file_get_count &&
              (fetches_.empty() || owner_.prefetch_permits_.try_acquire()))
@@ -39,8 +47,7 @@ class ContentRestorer::ExtentReader {
       Fetch fetch = take_fetch();
       const Result<std::string> bytes = finish_fetch(fetch);
       if (!bytes) return std::unexpected(bytes.error());
-      if (Result<void> written = writer.write_bytes(fetch.slice.range.offset, *bytes); !written)
-        return written;
+      if (Result<void> written = write(fetch.slice.range.offset, *bytes); !written) return written;
     }
     return {};
   }
@@ -152,9 +159,31 @@ Task<Result<InodeReply>> ContentRestorer::restore_file(const BackupInode& source
                                                        Location destination, bool should_replace) {
   co_return co_await walker_.wait_for_callback<InodeReply>([&](Callback<InodeReply> callback) {
     workers_.submit([&, callback = std::move(callback)]() mutable {
-      callback(copy_file(source, source_tag, destination, should_replace));
+      const auto copy =
+          fits_one_mutation(source) ? &ContentRestorer::publish_file : &ContentRestorer::copy_file;
+      callback((this->*copy)(source, source_tag, destination, should_replace));
     });
   });
+}
+
+Result<InodeReply> ContentRestorer::publish_file(const BackupInode& source, std::uint64_t source_tag,
+                                                 const Location& destination, bool should_replace) {
+  PublishFile request{.location = destination,
+                      .size = source.size,
+                      .mode = 0600,
+                      .no_replace = !should_replace,
+                      .source_tag = source_tag};
+  const Result<void> read =
+      ExtentReader{*this, source}.read_slices([&](std::uint64_t /*offset*/, std::string_view bytes) {
+        request.bytes += bytes;
+        return Result<void>{};
+      });
+  if (!read) return std::unexpected(read.error());
+  Result<InodeReply> created = client_.call(std::move(request), options_);
+  if (!created) return created;
+  const Result<EmptyReply> finished =
+      client_.call(FinishImport{created->inode, source_tag, source.attributes}, options_);
+  return finished ? created : std::unexpected(finished.error());
 }
 
 Result<InodeReply> ContentRestorer::copy_file(const BackupInode& source, std::uint64_t source_tag,
@@ -168,7 +197,8 @@ Result<InodeReply> ContentRestorer::copy_file(const BackupInode& source, std::ui
   if (!created) return created;
   contents::FileWriter writer{service_->adopt_created_file(created->inode), options_};
   creation.reset();
-  Result<void> copied = ExtentReader{*this, source}.copy_to(writer);
+  Result<void> copied =
+      ExtentReader{*this, source}.read_slices(std::bind_front(&contents::FileWriter::write_bytes, &writer));
   if (copied && source.extents.back().range.get_end() != source.size) copied = writer.set_size(source.size);
   if (copied) copied = writer.finish();
   if (!copied) return std::unexpected(copied.error());

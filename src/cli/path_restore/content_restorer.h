@@ -18,7 +18,7 @@ class ContentRestorer {
   /// The cluster must have a content store. Throws CommandError.
   explicit ContentRestorer(TreeWalker& walker);
 
-  /// The file gets its name when it has all its bytes and attributes. `source` must outlive the task.
+  /// The file gets its name when it has all its bytes. `source` must outlive the task.
   Task<Result<InodeReply>> restore_file(const BackupInode& source, std::uint64_t source_tag,
                                         Location destination, bool should_replace);
 
@@ -27,6 +27,9 @@ class ContentRestorer {
   /// Of all threads together, beyond the one GET that each can always have.
   static constexpr std::ptrdiff_t max_prefetch_count = 64;
 
+  // The first takes two commits, and leaves the file pending in between. The second takes four.
+  [[nodiscard]] Result<InodeReply> publish_file(const BackupInode& source, std::uint64_t source_tag,
+                                                const Location& destination, bool should_replace);
   [[nodiscard]] Result<InodeReply> copy_file(const BackupInode& source, std::uint64_t source_tag,
                                              const Location& destination, bool should_replace);
 

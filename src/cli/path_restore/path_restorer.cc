@@ -190,7 +190,7 @@ class PathRestorer {
   }
 
   Task<Result<EmptyReply>> finish_inode(const BackupInode& source, InodeId inode) {
-    if (source.type == FileType::file && source.size != 0) {
+    if (source.type == FileType::file && source.size != 0 && source.extents.empty()) {
       const Result<EmptyReply> resized = co_await walker_.call(SetSize{inode, source.size});
       if (!resized) co_return resized;
     }
@@ -238,7 +238,7 @@ class PathRestorer {
     if (!found && found.error().status == Status::not_found) co_return false;
     if (!check_result(name.build_path(), found)) co_return true;
     const Attributes& existing = found->attributes;
-    if (source.extents.empty() && is_pending_copy(existing, source.id)) {
+    if (is_pending_copy(existing, source.id)) {
       if (!check_result(name.build_path(), co_await finish_inode(source, existing.inode))) co_return true;
       walker_.add_progress(1);
       copy = existing.inode;

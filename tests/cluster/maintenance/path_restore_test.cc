@@ -61,6 +61,8 @@ class PathRestore : public StoreMaintenance {
     publish("/out/sub/large", make_random_bytes(9'000'001));
     publish("/out/truncated", make_random_bytes(200'000));
     call(SetSize{"/out/truncated", 70'001});
+    publish("/out/extended", make_random_bytes(300));
+    call(SetSize{"/out/extended", 50'000});
     publish_sparse_file("/out/sparse");
     call(Create{"/out/empty\n\xff"});
     call(Create{"/out/hole"});
@@ -221,7 +223,8 @@ TEST_P(PathRestoreConflicts, EntersNoSymlinkAndNoOtherUsersDirectory) {
 }
 
 TEST_P(PathRestoreConflicts, ContinuesAfterAKill) {
-  for (int index = 0; index < 100; ++index) call(Create{fmt::format("/out/sub/{}", index)});
+  for (int index = 0; index < 100; ++index)
+    call(PublishFile{fmt::format("/out/sub/{}", index), std::string(index % 2, 'x')});
   const auto expected = describe_tree("/out");
   run_report(*source, {"backup", backup_path});
   {

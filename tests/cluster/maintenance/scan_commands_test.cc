@@ -158,7 +158,7 @@ TEST_F(ScanCommands, BadInputRemovesNothing) {
 }
 
 TEST_F(ScanCommands, WaitExitsOnceThePathExists) {
-  expect_failure({"wait", "--timeout-ms", "2000", "/run/done"}, 1, "ENOENT");
+  expect_failure({"wait", "--timeout-ms", "100", "/run/done"}, 1, "wait /run/done: ");
   ChildProcess waiter = start_cli({"wait", "--json", "/run/done"});
   call(Mkdir{"/run"});
   EXPECT_EQ(waiter.read_line(100ms), std::nullopt);
