@@ -28,6 +28,24 @@ Twenty processes renamed every file, through a proxy that added 10 ms, on a load
 | The first three changes | 55.3; 55.8 | 18 |
 | With early lookups | 34.5; 32.5 | 30 |
 
+## Where the lock's time goes now
+
+`PRELOAD=50000 scripts/measure-mounts 1:600:5 16:8000:5` ran on a quiet machine with 32 cores, 16 servers and a directory store, in a release build with temporary timers and switches. Release 0.4.1 had
+published 145 to 162 and 1,246 to 1,495 files/s there. The times are means of 400 creates and their renames, in ms: from the request to its reply, and from the previous reply to the request.
+
+| Mounts | Variant | Files/s | Create, and before it | Rename, and before it |
+|---|---|---|---|---|
+| 1 | Default | 231; 199 | 1.9 to 2.4, and 0.6 to 0.7 | 2.0 to 2.5, and 0.9 to 1.1 |
+| 1 | No early lookups | 197; 176 | 1.7 to 2.2, and 1.1 to 1.2 | 1.9 to 2.3, and 1.4 to 1.6 |
+| 1 | No spacing of a session's frames | 224; 204 | 1.9 to 2.4, and 0.6 to 0.7 | 2.1 to 2.6, and 0.9 to 1.1 |
+| 1 | No other actors | 261 | 1.8, and 0.5 | 1.9, and 0.8 |
+| 16 | Default | 1,760 | 3.8, and 1.7 to 2.0 | 3.7 to 3.9, and 3.0 to 3.1 |
+| 16 | No early lookups | 1,638 | 3.7 to 3.8, and 2.3 to 2.4 | 3.9, and 3.0 to 3.1 |
+| 16 | No other actors | 2,311 | 3.2 to 3.4, and 0.9 to 1.0 | 3.4, and 1.5 |
+
+**The targets of 350 and 4,000 files/s are missed.** A file holds the lock for 1.5 mutations, and one takes 2 ms where 16 servers and the store sync one disk. That alone allows 333 files/s, and at 3.8 ms 2,800 on 16 mounts.
+The rest is the kernel's 3 requests before a create and 6 before a rename. Early lookups gain 13% to 17% on one mount. The spacing of frames, which was the first suspect, costs nothing here.
+
 ## Returns
 
 The first plan listed the keys in the mutation, and refused grants on them until its reply. But a mutation can time out without a reply, and waits in queues that later reads overtake. A message of its own is
