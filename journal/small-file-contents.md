@@ -3,7 +3,7 @@
 ## Problem
 
 The main job writes 100,000 files of 4 to 8 KiB a second, which pass through the shard leaders into S3. On one machine, 16 mounts with MinIO published 380 of 1,000 offered files/s, and the library needed
-four to six commits to publish one file. Unless stated, the figures are of one machine with 32 cores, 16 servers and a stale optimization profile, in runs of 5 or 6 s. A host that took cores is noted.
+at least three commits to publish one file. Unless stated, the figures are of one machine with 32 cores, 16 servers and a stale optimization profile, in runs of 5 or 6 s. A host that took cores is noted.
 
 ## The roofline
 
@@ -49,7 +49,7 @@ thus written bytes. Planning twice would have doubled the cost of every success,
 | 320,000 offered, beside twice as many stats | 237,653; 227,762; 157,858 with 3.3 cores taken | 116; 121; 156 µs |
 | 125,000 offered, one run | 125,073, with a p50 of 6.1 ms and a p99 of 11.4 | 203 µs |
 
-That is twice the rate of a create and a `set_size`, and short of the target of 250,000. The first simulations failed 8 of 12 seeds, because the history checker did not know that a file with bytes outlives its last name.
+That is twice the rate of a create and a `set_size`. With Unix sockets and a new profile, one later run published 281,000 of 350,000 offered, at 92 µs. The first simulations failed 8 of 12 seeds, because the history checker did not know that a file with bytes outlives its last name.
 
 **A hint for temporary names.** A create that put the inode on the final name's shard would still have to put the temporary name where its hash leads, so both it and the rename would be transactions. Only the name can be moved. So the
 hint is `make_temporary_path`, which yields a name with the final name's stem.
