@@ -69,6 +69,13 @@ void expect_violation(const std::string& workload_name, FakeService::Interceptor
 TEST(PlantedBugTest, LostCreate) {
   expect_violation("hot-directory", drop_request<Create>, "absent after its creation");
 }
+TEST(PlantedBugTest, WrongPublishedBytes) {
+  const auto bug = [](AnyRequest request, const Apply& apply) {
+    if (auto* publish = std::get_if<PublishFile>(&request)) publish->bytes.back() = '\0';
+    return apply(request);
+  };
+  expect_violation("hot-directory-publish-bytes", bug, "the contents differ");
+}
 TEST(PlantedBugTest, LostMkdir) {
   const auto bug = [](const AnyRequest& request, const Apply& apply) {
     const auto* mkdir = std::get_if<Mkdir>(&request);

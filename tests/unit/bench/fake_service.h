@@ -54,6 +54,11 @@ class FakeService final : public Service {
       return service_->interceptor_ ? service_->interceptor_(request, apply) : apply(request);
     }
 
+    Result<std::string> read_file(const std::string& path) override {
+      const std::lock_guard lock{service_->mutex_};
+      return service_->file_system_.read_file(path);
+    }
+
    private:
     FakeService* service_;
   };

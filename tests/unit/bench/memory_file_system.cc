@@ -18,6 +18,14 @@ Result<AnyReply> MemoryFileSystem::execute(const AnyRequest& request, const Cred
   const Name name = resolve_path(std::visit([](const auto& each) { return each.location.path; }, request));
   if (const auto* create = std::get_if<Create>(&request))
     return create_inode(name, FileType::file, create->mode, credentials);
+  if (const auto* publish = std::get_if<PublishFile>(&request)) {
+    Result<AnyReply> created = create_inode(name, FileType::file, publish->mode, credentials);
+    if (!created) return created;
+    Inode& inode = inodes_[std::get<InodeReply>(*created).inode];
+    inode.attributes.size = SizeGroup{publish->size};
+    inode.bytes = publish->bytes;
+    return created;
+  }
   if (const auto* mkdir = std::get_if<Mkdir>(&request))
     return create_inode(name, FileType::directory, mkdir->mode, credentials);
   if (name.inode == nullptr) return make_error(Status::not_found);
@@ -45,6 +53,12 @@ Result<AnyReply> MemoryFileSystem::execute(const AnyRequest& request, const Cred
                  [&](const auto&) { result = make_error(Status::not_supported); }},
       request);
   return result;
+}
+
+Result<std::string> MemoryFileSystem::read_file(const std::string& path) {
+  const Inode* inode = resolve_path(path).inode;
+  if (inode == nullptr) return make_error(Status::not_found);
+  return inode->bytes;
 }
 
 MemoryFileSystem::Name MemoryFileSystem::resolve_path(const std::string& path) {

@@ -15,12 +15,14 @@ class MemoryFileSystem {
 
   MemoryFileSystem();
   Result<AnyReply> execute(const AnyRequest& request, const Credentials& credentials);
+  Result<std::string> read_file(const std::string& path);
 
  private:
   struct Inode {
     Attributes attributes;
     std::map<std::string, InodeId> entries;
     std::optional<std::string> xattr;
+    std::string bytes;
   };
   struct Name {
     Inode* parent = nullptr;
