@@ -90,6 +90,16 @@ replacements, so it includes that call's own commit. These are of the first vers
 | 4 SQLite writers, on two mounts | 45 | 104 |
 | All of them | 313 | 416 |
 
+With a load average of 100 to 130, and the processes under `nice`, most replacements beside the dirtied mapping needed several attempts. The suspected cause was that every writeback was released at once, and then counted as work
+itself. Now only those of a file for which the mount waits are. One run of each, which the host's load dominates:
+
+| Load | Writebacks | Median and longest pause, ms | Median and longest command, ms |
+|---|---|---|---|
+| The mapping | All released | 670, 1,299 | 2,983, 4,885 |
+| | Only awaited ones | 464, 814 | 2,076, 2,735 |
+| All of them | All released | 813, 1,921 | 4,620, 11,643 |
+| | Only awaited ones | 431, 2,030 | 2,109, 14,727 |
+
 Directly after a server was killed, the first attempt ended at its 1 s, and the second succeeded.
 
 ## Not run

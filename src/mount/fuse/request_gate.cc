@@ -9,8 +9,7 @@
 #include <cerrno>
 #include <cstring>
 #include <iterator>
-#include <ranges>
-#include <set>
+#include <map>
 #include <thread>
 #include <utility>
 
@@ -90,26 +89,22 @@ void RequestGate::hold_queued_requests(int device) {
 template <class Predicate>
 void RequestGate::release_requests(Predicate is_selected) {
   const std::scoped_lock lock{mutex_};
-  std::deque<std::string> selected_requests;
-  std::deque<std::string> requests = std::exchange(held_requests_, {});
-  for (std::string& request : std::views::reverse(requests))
-    (is_selected(request) ? selected_requests : held_requests_).push_front(std::move(request));
-  std::ranges::move(selected_requests, std::back_inserter(released_requests_));
+  for (std::string& request : std::exchange(held_requests_, {}))
+    (is_selected(request) ? released_requests_ : held_requests_).push_back(std::move(request));
   update_flags();
 }
 
-void RequestGate::release_awaited_requests(absl::FunctionRef<bool(std::uint64_t)> has_tasks) {
-  std::set<std::uint64_t> written_nodes;  // They have a later write that is released.
+void RequestGate::release_awaited_requests(absl::FunctionRef<bool(std::uint64_t)> is_awaited) {
+  // One answer for each node keeps the order of its writes.
+  std::map<std::uint64_t, bool> answers;
   release_requests([&](const std::string& request) {
     const fuse_in_header header = get_header(request);
-    const bool is_needed_by_task = may_hold_kernel_lock(header.opcode) && has_tasks(header.nodeid);
-    if (header.opcode == FUSE_WRITE) {
-      if (is_needed_by_task || is_writeback(std::span{request}.subspan(sizeof header)))
-        written_nodes.insert(header.nodeid);
-      return written_nodes.contains(header.nodeid);
-    }
-    return is_needed_by_task || header.opcode == FUSE_NOTIFY_REPLY ||
-           (header.pid != 0 && is_own_thread(static_cast<pid_t>(header.pid)));
+    if (header.opcode != FUSE_WRITE && header.pid != 0 && is_own_thread(static_cast<pid_t>(header.pid)))
+      return true;
+    if (header.opcode != FUSE_NOTIFY_REPLY && !may_hold_kernel_lock(header.opcode)) return false;
+    const auto [answer, is_new] = answers.try_emplace(header.nodeid);
+    if (is_new) answer->second = is_awaited(header.nodeid);
+    return answer->second;
   });
 }
 

@@ -32,17 +32,15 @@ class RequestGate {
   // These need a closed gate.
   /// Reads the kernel's queue, and holds its requests.
   void hold_queued_requests(int device);
-  /// Releases what this process is known to wait for: the requests of its own threads, the answers to its
-  /// notifications, writebacks with the writes that precede them, and the requests that may hold the inode
-  /// lock or a page of a node for which `has_tasks`.
-  void release_awaited_requests(absl::FunctionRef<bool(std::uint64_t)> has_tasks);
+  /// Releases what this process is known to wait for: the requests of its own threads, and the reads, changes
+  /// and answers to notifications of each node that `is_awaited`.
+  void release_awaited_requests(absl::FunctionRef<bool(std::uint64_t)> is_awaited);
   /// Releases all but the waits for file locks. The caller of a held request may have a lock of the kernel
   /// that a running request needs.
   void release_bounded_requests();
   [[nodiscard]] std::vector<std::string> list_held_requests();
 
  private:
-  /// `is_selected` visits the held requests from the last to the first.
   template <class Predicate>
   void release_requests(Predicate is_selected);
   /// Needs `mutex_`.

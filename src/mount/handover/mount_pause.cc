@@ -89,7 +89,7 @@ OrError<SavedMount> MountPause::drain_and_save(TimePoint deadline, Duration stal
     if (BootClock::now() < stall_time) {
       gate_.release_awaited_requests([&](std::uint64_t node) {
         const auto file = file_system_.contents->find_file(InodeId{node});
-        return file && file->get_pages().has_tasks();
+        return file && file->get_pages().is_waiting_for_kernel();
       });
     } else {
       gate_.release_bounded_requests();

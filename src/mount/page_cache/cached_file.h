@@ -63,8 +63,8 @@ class CachedFile {
 
   // --- The handover to another process
 
-  /// Returns whether work outside requests, such as a recall, may be waiting for the file's callers.
-  [[nodiscard]] virtual bool has_tasks() const = 0;
+  /// Returns whether a task or a request may be waiting for the kernel's further requests on this file.
+  [[nodiscard]] virtual bool is_waiting_for_kernel() const = 0;
   /// Needs a mount without requests and tasks.
   [[nodiscard]] virtual SavedPages save_state() = 0;
   /// Needs a new object, and follows the restoration of the file's contents.

@@ -75,10 +75,10 @@ void LeasedFile::throw_error(int error_number, std::string message) {
 }
 
 void LeasedFile::start_task(std::move_only_function<void(Call&)> function) {
-  ++task_count_;
+  ++kernel_wait_count_;
   kernel_.start_task([file = shared_from_this(), function = std::move(function)]() mutable {
     std::ignore = file->serve_request(Caller{}, std::ref(function));
-    --file->task_count_;
+    --file->kernel_wait_count_;
   });
 }
 

@@ -9,6 +9,7 @@
 //    truncates pages, needs no inode lock.
 // 4. A fill that reaches beyond the end of the file waits until `i_size` is exact.
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
@@ -29,7 +30,7 @@ class LeasedFile final : public CachedFile,
   LeasedFile(const MountContext& mount, InodeId inode, std::uint64_t size)
       : mount_(mount), kernel_(mount.kernel), inode_(inode), kernel_size_(size) {}
 
-  [[nodiscard]] bool has_tasks() const override { return task_count_ != 0; }
+  [[nodiscard]] bool is_waiting_for_kernel() const override { return kernel_wait_count_ != 0; }
   SavedPages save_state() override;
   void restore_state(const SavedPages& saved) override;
   std::uint64_t get_entry_size(const Caller& caller) override;
@@ -90,6 +91,8 @@ class LeasedFile final : public CachedFile,
     template <class Function>
     auto run_blocking(Function function) {
       prepare_to_block();
+      ++file_.kernel_wait_count_;
+      const absl::Cleanup end_wait{[this] { --file_.kernel_wait_count_; }};
       return run_unlocked(function);
     }
 
@@ -302,7 +305,7 @@ class LeasedFile final : public CachedFile,
   const MountContext& mount_;
   Kernel& kernel_;
   const InodeId inode_;
-  std::atomic<int> task_count_ = 0;
+  std::atomic<int> kernel_wait_count_ = 0;  ///< Tasks, and calls of run_blocking.
   std::mutex mutex_;
   std::condition_variable condition_;
   std::unique_ptr<FileContents> contents_;  ///< From the first open or truncation.
