@@ -25,3 +25,9 @@ The hosts took up to 3.8 of a machine's cores, and the network tail was 31 ms. E
 3. **Reading back overloaded the distributed MinIO.** 6,400 readers asked for the same few packs at once. One of its servers had 13,300 connections and 15 GB, and answered 429 or nothing at 40% of its processors. A single server did not.
 
 The first question was thus answered with no, so the full size was not run on this build. The runs took 42 core-hours.
+
+## 2,000 mounts
+
+A lightly used mount no longer polls, the S3 client backs off, and the read-back is shuffled. One machine puts a file at 3.4 ms on the mount's side, so a machine with 20 mounts should have room for 1,000 files/s.
+The second question remains, and needs 100 such machines: do the servers and the store carry 100,000 files/s, what limits them first, and do the other mounts' calls succeed while a server is killed,
+another is slow and 1% of the mounts are paused? 24 MinIO machines are the fewest that are projected to finish the read-back in 90 s.
