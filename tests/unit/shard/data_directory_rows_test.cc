@@ -15,6 +15,7 @@ class DataDirectoryRowsTest : public testing::Test {
     InodeRow row = read_row();
     row.size.written_size = written_size;
     row.content = content;
+    row.recovery = {};
     Workspace workspace{space};
     workspace.put_inode(file, row);
     workspace.commit();
