@@ -30,6 +30,9 @@ const QuotaIds& MutationPlanner::read_quotas(const NameSlot& slot) {
 void MutationPlanner::charge_quotas(const QuotaIds& quotas, ShardId shard, const Usage& amount) {
   if (amount == Usage{}) return;
   for (const QuotaId quota : quotas) {
+    // A remote fact may predate the quota's removal. Its allowance never arrives, and the fact is only
+    // validated after the reservation.
+    if (!planner_.get_workspace().get_namespace().usage.has_quota(quota)) continue;
     planner_.add_quota_charge(quota, amount);
     if (shard == planner_.get_shard()) continue;
     planner_.add_step(shard, ShiftUsageStep{quota, -amount});
