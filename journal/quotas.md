@@ -46,6 +46,9 @@ of 5,000 waited for no round.
 **The saturated rate**, on a quiet machine with 32 cores: 129,000, 129,000 and 141,000 files/s without a quota, and 129,000, 137,000 and 129,000 with one on the root.
 The difference is below the noise.
 
+**The commands**, on one server with 10 million files in 10,010 directories, in the development build on a loaded machine, where `stat` takes about 60 ms: the first `quota set` takes 2.9 s
+and 9 MB, and 81 ms on a directory with one file. `quota get`, `list`, `remove` and `usage` take 33 to 111 ms.
+
 **Server instructions for each call**, from `fieldlock-call-cost` under Callgrind, at `-O1` without link-time optimization:
 
 | Call | Before | With usage by owner | And in a quota |
@@ -73,7 +76,7 @@ Bugs were planted one at a time, and run on the 60 seeds of the `quotas` variant
 | The manager does not confirm its lease | 0, and 0 of 500 |
 | A directory is renamed during the walk | 0, and 0 of 500 |
 
-The last five need a narrow interleaving, so directed tests were added in `quota_service_test.cc` and `QuotaTest`.
+The last five need a narrow interleaving. Each has a directed test in `QuotaServiceTest` or `QuotaTest`, which fails with the bug planted.
 
 ## Failures and wrong guesses
 
@@ -83,5 +86,7 @@ The last five need a narrow interleaving, so directed tests were added in `quota
 - A usage was assumed to include all or nothing of one call. A publication over an existing file adds and removes bytes on different shards, which report at different times, and a
   `GetQuota` saw only the removal (seed 75). The limit still holds, because a shard's report includes what it has reserved. An atomic read would stop all shards, so the guide states
   this, and the checker allows it only while the replacement is concurrent.
+- A rename that had read its destination's quotas on another shard waited for the allowance of one that was then removed, round after round, until its timeout (seed 1793). Facts are
+  validated only after the reservation, so the coordinator now charges only the quotas that it knows itself.
 - `cluster recover` kept the rows of usage but rebuilt the parts without tags. `scrub` found it; recovery now drops those rows and counts again.
 - On a mount, a rewrite after `EDQUOT` failed once buffers began to wait for space. `MountQuota` covers it.

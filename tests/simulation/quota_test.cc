@@ -274,6 +274,29 @@ TEST_F(QuotaTest, ANewQuotaMissesNoDirectoryThatIsRenamedMeanwhile) {
   EXPECT_EQ(read_usage("/q"), std::pair(2 * directory_count, 0));
 }
 
+TEST_F(QuotaTest, ARenameThatWaitsForAllowanceEndsWhenTheQuotaIsRemoved) {
+  constexpr int file_count = 12;
+  ClientProcess& administrator = add_client(ServerId{2});
+  for (int delay_ms = 0; delay_ms < 40; delay_ms += 4) {
+    const std::string source = fmt::format("/other/{}_", delay_ms);
+    ASSERT_EQ(count_successes(make_requests<Create>(source, file_count)), file_count);
+    call(SetQuota{"/q", 0});
+    std::vector<AnyRequest> renames;
+    for (int index = 0; index < file_count; ++index)
+      renames.emplace_back(
+          Rename{fmt::format("{}{}", source, index), fmt::format("/q/{}_{}", delay_ms, index)});
+    bool is_removed = false;
+    administrator.run_after(std::chrono::milliseconds{delay_ms}, [&] {
+      administrator.execute(RemoveQuota{"/q"}, {},
+                            [&](const HistoryRecord& /*record*/) { is_removed = true; });
+    });
+    const std::uint64_t old_wait_count = world.get_counters().get("quota.allowance_awaited");
+    count_successes(renames);
+    EXPECT_LE(world.get_counters().get("quota.allowance_awaited") - old_wait_count, renames.size());
+    ASSERT_TRUE(world.run_until([&] { return is_removed; }, 30s));
+  }
+}
+
 TEST_F(QuotaTest, AResentChangeAppliesOnce) {
   const HistoryRecord unknown = execute_concurrently(clients.front(), {SetQuota{"/q", 1}}, 8ms).front();
   ASSERT_EQ(get_status(unknown), Status::unknown);
