@@ -202,7 +202,7 @@ OrError<> run_server(const std::filesystem::path& config_path) {
       run_node(*config, *stored_map, *tls, std::move(*sockets), *data_directory, recovery, [&] {
         if (const auto changed = read_server_config(config_path);
             !changed || !changed->store || config->store)
-          return reload_credentials(config_path, *config, *tls);
+          return reload_credentials(changed, *config, *tls);
         if (has_new_store.exchange(true)) return;
         log_info("restarting with the new content store");
         // After a clean stop, the shards need no server that is down.

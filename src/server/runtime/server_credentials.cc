@@ -5,8 +5,7 @@
 namespace fieldlock {
 namespace {
 
-OrError<TlsContext> read_tls_context(const std::filesystem::path& config_path, ServerConfig config) {
-  const auto stored = read_server_config(config_path);
+OrError<TlsContext> create_replacement_context(const OrError<ServerConfig>& stored, ServerConfig config) {
   if (!stored) return std::unexpected(stored.error());
   // With another authority, this server could connect to nobody.
   if (stored->credentials.authority_certificate != config.credentials.authority_certificate)
@@ -28,9 +27,8 @@ OrError<TlsContext> create_server_tls_context(const ServerConfig& config) {
                       expected_name);
 }
 
-void reload_credentials(const std::filesystem::path& config_path, const ServerConfig& config,
-                        TlsContext tls) {
-  const auto replacement = read_tls_context(config_path, config);
+void reload_credentials(const OrError<ServerConfig>& stored, const ServerConfig& config, TlsContext tls) {
+  const auto replacement = create_replacement_context(stored, config);
   if (!replacement) return log_warning("kept the old certificate: " + replacement.error());
   tls.replace_credentials(*replacement);
   log_info("reloaded the credentials: certificate " + format_serial(tls.get_principal().serial));
