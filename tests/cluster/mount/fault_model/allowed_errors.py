@@ -24,6 +24,8 @@ def is_error_allowed(operation, open_time, faults, changes):
         case "short write":  # As for EIO: another mount has taken the lease between two requests of one call.
             return may_be_silent and any(change.mount != operation.mount and change.start_time < operation.end_time
                                          for change in changes)
+        case "EFAULT":  # reference/file-locks.md, "Failures": after a lost range lock, a page fault of its file fails.
+            return operation.interface == "mapping" and operation.name.endswith("locked") and may_be_silent
         case "EIO":  # guide/mount.md, "Contents": a mount that cannot answer a recall loses unpublished writes.
             return operation.kind in ("sync", "lock", *CHANGE_KINDS) and may_be_silent
     return False
