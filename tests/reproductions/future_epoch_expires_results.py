@@ -27,7 +27,8 @@ def send_renames(raw_user, directories, observed_epochs):
         session.send_frame(b"".join(
             encode_fields(CALL_INDEX, sequence, 1000, MUTATION_INDEX, session.client_id, sequence, 0,
                           session.request_epoch + EPOCH_LEAD, False, 1000, 1000, 0, 0, directory, source,
-                          RENAME_INDEX, directory, destination, False, False, 0, False, False, 0, 0, False, *CALL_END)
+                          RENAME_INDEX, directory, destination, False, False, 0, False, False, 0,
+                          0, 0, False, *CALL_END)
             for sequence, (directory, source, destination) in
             enumerate(((directory, *names) for directory in directories for names in ("ab", "ba")), 1)))
         session.discard_frames(0.3)

@@ -11,7 +11,7 @@ from harness import BASE_PORT
 
 HELLO_INDEX, CALL_INDEX = 0, 1
 WELCOME_INDEX, REJECTION_INDEX, CALL_RESULT_INDEX = 0, 1, 2
-CALL_END = 0, 0  # The fields of a Call after its body: no sent_time, and no signed handles.
+CALL_END = 0, 0, 0  # The fields of a Call after its body: no sent_time, no signed handles, and no job.
 USER_ID = 1000
 
 

@@ -37,7 +37,7 @@ def send_renames(raw_user, sources, destinations, is_reused):
                         session.client_id, sequence, 0, session.request_epoch, False, 1000, 1000, 0, 0,
                         directory, f"f{index}",
                         RENAME_INDEX, random.choice(destinations), "target", False, False, 0, False, False, 0,
-                        0, False, *CALL_END)
+                        0, 0, False, *CALL_END)
                 session.send_frame(frame)
                 session.discard_frames(0.005)
         session.discard_frames(0.3)

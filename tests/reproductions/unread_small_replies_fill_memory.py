@@ -26,7 +26,7 @@ def leave_replies_unread(deployment):
     with deployment.open_client() as admin:
         inode = admin.create("/file")
         admin.setxattr(inode, "user.key", bytes(300))
-    body = (READ_CALL_INDEX, 1000, 1000, 0, inode, 0, XATTR_GROUP, 1, "user.key", 0, 0, 0, 0, 0, 0, 0)
+    body = (READ_CALL_INDEX, 1000, 1000, 0, inode, 0, XATTR_GROUP, 1, "user.key", 0, 0, 0, 0, 0, 0, 0, 0)
     frame = b"".join(encode_fields(CALL_INDEX, call_id, 20000, *body, *CALL_END) for call_id in range(1, 501))
     sessions = [RawSession(raw_user) for _ in range(20)]
     for session in sessions:
