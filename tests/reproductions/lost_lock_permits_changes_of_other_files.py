@@ -46,7 +46,14 @@ def run_steps(deployment: Deployment) -> None:
     state = sorted(os.listdir(mount_b / "fenced")), (mount_b / "fenced/data").read_bytes()
     check_condition(results == ["EIO"] * 4 and state == (["data", "journal"], b"original"),
                     f"after the loss, the calls gave {results} and left {state}")
-    results = start_process(change_files, mount_a / "other", descriptors["other"])()
+
+    def change_files_without_lock() -> list[object]:
+        # A child that keeps the descriptor shares the lost lock.
+        mapping.close()
+        capture_result(os.close, lock)
+        return change_files(mount_a / "other", descriptors["other"])
+
+    results = start_process(change_files_without_lock)()
     check_condition(results == [None, None, 4, None], f"the calls of another process gave {results}")
     capture_result(fcntl.flock, lock, fcntl.LOCK_UN)
     results = change_files(mount_a / "fenced", descriptors["fenced"])
