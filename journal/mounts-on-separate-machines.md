@@ -31,3 +31,20 @@ The first question was thus answered with no, so the full size was not run on th
 A lightly used mount no longer polls, the S3 client backs off, and the read-back is shuffled. One machine puts a file at 3.4 ms on the mount's side, so a machine with 20 mounts should have room for 1,000 files/s.
 The second question remains, and needs 100 such machines: do the servers and the store carry 100,000 files/s, what limits them first, and do the other mounts' calls succeed while a server is killed,
 another is slow and 1% of the mounts are paused? 24 MinIO machines are the fewest that are projected to finish the read-back in 90 s.
+
+Release build of eb2d30f2, still with the profile of 0.4.1: 16 servers, 100 machines with 20 mounts each, and 24 for MinIO. **The hosts were overloaded.** A bare TCP echo at the job's call rate had a median of 15 to 19 ms and a p99 of
+255 to 338 ms, where the limits allow for 25. Most servers lost between a third and twice as much processor time as they used. Each row is **one run**. Neither wrote a report, so the rates are the sums of the generators' logs.
+
+| Run | Result |
+|---|---|
+| `--aliases --rate 100000 --duration 12`, 2 million preloaded files | **43,000 files/s** (39,400 to 47,700 in each second), without a failed call or a violation in the window. **The read-back never ended**, and was stopped after 3 minutes, so neither contents nor totals were verified |
+| `--rate 35000 --duration 22`; at second 4 a server is killed for 5 s, another runs a tenth of the time, and 20 mounts are paused | 35,500 files/s before the faults. No failed call or violation in the window, but **the rate fell to between 200 and 8,000 files/s from second 13, and did not recover.** No read-back was attempted |
+
+1. **No thread was saturated.** The servers were about half idle, and a mount's machine 59%. The 40,000 processes each waited about 0.9 s for a job. In the servers a commit took 30 ms, a stat 40, a create 95, a rename 120 and a write 190,
+   while a sync took 1 to 6. So on such hosts the count of sequential hops sets the rate, and this run cannot say what the servers carry on quiet ones.
+2. **Sessions were uneven:** from 0 to 306 on a server.
+3. **The read-back collapsed again**, despite the back-off. Each machine received 20 KB/s, while each MinIO server sent 90 to 140 MB/s to its peers and requests timed out. The projection of 20,000 files/s had assumed packs of 330 KB;
+   a tenth of the stored files had over 2 MB.
+4. **The collapse under faults is the most important find**, because no smaller run had shown it.
+
+The runs took 170 core-hours.
