@@ -48,6 +48,19 @@ Only fewer requests can reach 3,000 and 8,000 files/s. These ways were considere
 
 A job that works by relative paths in its output directory avoids the walk.
 
+## Against 0.4.1
+
+Three alternating runs of 012c45f1 and ff1b599d on that machine, with `PRELOAD=100000 scripts/measure-mounts`, in files/s at saturation. The host took 2 to 13 cores in the first run of each, except at 10 ms. No run had a violation.
+
+| Mounts and arguments | 0.4.1 | Without `fieldlock run` | Under it | Under it, with MinIO |
+|---|---|---|---|---|
+| One: `1:600:6`, and `1:6000:6:64` under it | 123; 157; 160 | 33; 227; 217 | 439; 1,939; 1,988 | 662; 1,326; 1,399 |
+| 16: `16:6000:6`, and `16:12000:6` | 842; 1,502; 1,317 | 378; 2,308; 2,200 | 2,310; 3,514; 3,693 | 2,189; 3,084; 3,329 |
+| `ROUND_TRIP_MS=10 RENAME_ALL=1`: `1:60:8`, and `1:400:8` | Not run | 32; 34; 34 | 216; 227; 234 | Not run |
+
+The targets under `fieldlock run` are 3,000, 8,000 and 250, so all three are missed. At 10 ms a job takes 87 ms, where its five round trips explain about 60. With a round trip of 200 ms, the median create and
+rename each took nearly three instead of two. The likely cause is the directory's chmod in each second, after which its permission checks miss the cache. That was not confirmed.
+
 ## Polling
 
 On separate machines, 20 mounts shared 8 cores at 50 files/s each. They took 3.9 ms for each file, and about a third of the readers' samples were empty reads of `/dev/fuse`. One such mount on a loaded
