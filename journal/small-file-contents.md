@@ -68,7 +68,33 @@ These are alternating runs of an `-O1` build with 3 servers, beside other work, 
 | And a spin of 20 µs before sleeping | 8,090; 7,005; 7,243 | 4,929; 4,746; 4,771 |
 
 On separate machines, 6,400 readers overloaded a distributed MinIO, which never recovered: each request went to every endpoint in turn, and each timeout opened a connection. A process now halves its requests in flight
-at each sign of overload. Only unit tests cover that rule.
+at each sign of overload. That rule did not prevent the next collapse, which the following section analyzes.
+
+## With 2,000 mounts
+
+This is an analysis of the logs of the two runs in [mounts-on-separate-machines.md](mounts-on-separate-machines.md). No experiment has confirmed it, and no proposal is built.
+
+**Writes.** In about 7 s of the first run, the servers wrote 1,298 packs, 44 of them hedges, for 277,000 files: about 210 files, or 1.3 MB, in a pack. With one PUT in flight for each of 64 shards, a pack started about every 350 ms, which is
+thus the estimate of a PUT's latency. The mean of 190 ms for a write includes the lease's release, so a publication took about 290 ms, against 95 for a create. The store therefore added about 200 ms to a job of 900. No publication was
+refused in that interval, and no server was degraded for the store. The servers have no histogram of PUT latencies, which the next run needs.
+
+**The collapse under faults shows no sign of the store.** Of the 90 logged slow writes that waited outside their shard, as a staged publication does, 84 were in the first three seconds, before the faults. The later slow operations waited
+mostly for a leader or for a transaction's lock on a name. No server logged a store error or degradation, and no mount logged anything. The log of slow operations is a rate-limited sample, so this does not exclude the store.
+
+**The read-back.** MinIO verifies checksums in blocks of 1 MiB, so a ranged GET of 6 KiB from a large pack probably moves a whole block between its servers, 170 times the request. They sent about 2.8 GB/s, which is 2,700 blocks a
+second, while the mounts received about 330 files a second. So there are two faults:
+
+1. Without any waste, half a million files would have needed over 3 minutes. Pacing by latency causes that: a slow store gets packs that are cheap to write and expensive to read.
+2. About seven of eight blocks served requests that had been abandoned. The window has a minimum of 2 for each process, so 2,000 mounts keep 4,000 requests in flight. MinIO's servers lost their connections to each other ("last pong too old"),
+   and the mounts logged 10,970 timeouts. Every read was repeated, and none returned an error.
+
+| Proposal | Expected gain | Cost |
+|---|---|---|
+| Limit packs for S3 to about 128 KiB, with more in flight | 8 times the reads for the same traffic | 4,700 PUTs/s at 600 MB/s, or 33 cores of MinIO. With the present 4 in flight and PUTs of 350 ms, it would limit writes to 16,000 files/s |
+| After a timeout at the minimum window, delay the process's next request exponentially, and double the timeout | The store finishes what it starts | Slower recovery after an outage |
+| Cache whole packs in a mount | None here: a pack's files have unrelated readers | |
+
+The second is the one to build first. Before the first, measure ranged GETs against object size on a distributed MinIO alone.
 
 ## Larger files
 
