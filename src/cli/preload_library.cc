@@ -70,7 +70,7 @@ OrError<fs::path> provide_copy(const fs::path& directory) {
   if (const OrError<> result = prepare_cache_directory(directory); !result)
     return std::unexpected(result.error());
   fs::path path = directory / fmt::format("libfieldlock-aliases-{:016x}.so",
-                                                std::hash<std::string_view>{}(get_library_bytes()));
+                                          std::hash<std::string_view>{}(get_library_bytes()));
   if (is_current_library(path)) return path;
   // Many processes may do this at once.
   const fs::path temporary_path = fmt::format("{}.{:x}", path.string(), read_random_seed());

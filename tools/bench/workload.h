@@ -70,7 +70,7 @@ struct DirectorySpec {
   std::uint64_t retained_count = 0;
   std::uint64_t max_first_size_bytes = default_max_first_size_bytes;
   std::vector<SizeRange> size_ranges;  ///< If not empty, they replace `max_first_size_bytes`.
-  bool has_contents = false;  ///< A publish stores bytes, and not only a size.
+  bool has_contents = false;           ///< A publish stores bytes, and not only a size.
   std::string name_template;
   std::string replaced_name;  ///< Empty: none.
   std::optional<PoolSpec> pool;
