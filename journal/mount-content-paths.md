@@ -14,7 +14,7 @@ replaces it. But a deletion before the new path has passed the same tests would 
 | One interface, `ContentPath`, with two implementations | Chosen. `operations/` has the handlers of names, attributes and locks, and includes neither path |
 
 Once the store's path passed the tests, the data directory's path was deleted, and the interface with it. The size corrections, the inspection of callers other than `ExtensionGuard`,
-the recognition of SQLite and LMDB, and the servers' write lock went too. `src/mount` fell from 19,862 to about 13,700 lines, against 15,042 before the store existed.
+the recognition of SQLite and LMDB, and the servers' write lock went too. `src/mount` had 19,862 lines with both paths, and 15,042 before the store existed. It now has 14,900, with aliases, the replacement of a mount and metrics.
 
 ## Opening the mount's own inodes
 
@@ -67,7 +67,7 @@ the mount cannot tell whether the kernel repeats the call or has already used it
 | A call that tells the servers a path | Rejected: a client would choose where servers erase files |
 | A default store behind a symlink | Rejected: the servers would have opened and initialized it before the mount names the directory |
 | The command stops and starts the servers | Rejected: they would get the mount's user, environment and control group |
-| It appends `[store]` to each `server.toml` and sends `SIGHUP`, and each server executes itself again | Chosen. The first mount takes 1.5 s |
+| It appends `[store]` to each `server.toml` and sends `SIGHUP`, and each server executes itself again | Chosen. With three servers on a loaded machine, the first mount took 5.0 s, and 1.5 s while they restarted at once |
 
 With one server down, the first two versions left the shards waiting for it: one executed at once, as after a storage error, and the other stopped all servers cleanly at the same time, which leaves
 [no witness](clean-restart.md). So they stop cleanly, one after the other.
