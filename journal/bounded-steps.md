@@ -98,3 +98,28 @@ for `up` would then replace the next disk.
 Trusting any peer's status was rejected, because that peer or its message can be outdated too. A server without a confirmed replica
 now asks members until one that has a read lease answers with a version that it has, addressed to its incarnation.
 `CurrentDiskTest` fails without this. None of 391 random seeds did, even with the weaker assumption.
+
+## Placement, splits and listings in detail
+
+Directories balance two needs: a small subtree is cheapest on one shard, and a large tree must use all servers. A new directory stays on
+its parent's shard for the first 4 subdirectories, and for up to 5 levels. All others go to a pseudo-random shard, as do those in the
+root and those for which `mkdir` requests a layout.
+
+A directory starts with one fragment, and spreads over the servers as it becomes large or hot. Only names move.
+
+| Event | Threshold |
+|---|---|
+| A fragment splits | At 1,024 entries or 2,000 changes per second, until the directory has one fragment per server (rounded up to a power of two, 64 at most) |
+| Fragments spread further | A hot directory then [uses each server's shard loops](../docs/design/threads.md) |
+| Fragments merge | The directory has had fewer than 64 entries and no change for 3 s. It keeps the layout that `mkdir` requested |
+
+A fragment with over 4,096 entries moves in slices. It is halved in place until a piece is that small, and each piece moves in its own
+transaction and joins the pieces that have arrived. Calls run between the slices. Each slice leaves a valid layout, so a change of leader
+just ends the move, with a few more fragments.
+
+Thousands of writers would add names faster than the slices remove them. So only 256 new names of the directory pass that shard between two slices.
+The others wait for the end of the move, or for 250 ms.
+
+A listing's cursor holds ranges of (hash, name) instead of fragments, so it survives splits and failover. Once one page has 2,048 entries, the rest
+of the listing is divided into 16 ranges, which their authorities scan in parallel. The order of such a listing
+depends on its page sizes, and its cursor has up to 9 KB.

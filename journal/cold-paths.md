@@ -111,3 +111,13 @@ Six runs of `hot-directory-steady --rate 50000 --preload 40000 --duration 5 --wa
 All moves of a run drop at most 20,000 entries, beside 700,000 stats. Carrying a cache across a move could save that much, once, so it was not built.
 What had no bound was repetition: a busy session could drop a large cache every 3 s. A session now stays for 10 ms for each entry that its last move dropped, which limits its
 refills to 100 reads a second on average. The runs above predate that rule, and had no second move that it could have prevented.
+
+## The protocol in detail
+
+A mutation on an uncached path is **chained** to the lookup of its directory, so it takes one round trip. The session server answers the
+lookup, and at the same time starts the mutation in the directory that it found. From then on a resend is like any other.
+
+If the connection fails before that answer, the client does not know which shard may have the result, and the path may lead elsewhere by
+then. So it sends a **void request** to all shards. Each one returns the result, or journals that it will never execute that sequence; the
+client then resolves the path again. That costs a commit on every shard, and waits while one has no leader. A session
+therefore has at most 32 chained lookups in flight. `models/chained_mutation.pml` checks this protocol.

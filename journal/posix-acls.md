@@ -52,3 +52,12 @@ the same window, but here it spans two requests. Opens were always checked again
 
 From Linux 6.2 on, `getxattr` of an ACL goes through the same cache, and `fgetxattr` clears nothing first. So it can repeat an ACL until the next `fstat` or permission check. An invalidation with each reply would prevent that, but
 it also makes the kernel discard concurrent replies to getattr, on which reads depend for the size. The README lists it.
+
+## The costs in detail
+
+An inode without an ACL stores and sends no further byte. An entry takes 3 to 7 bytes in each inode that has it.
+
+During a chmod of a directory without ACLs, its creates continue under the permissions that both modes grant. With an ACL they wait for one round trip.
+
+On a mount for several users, the kernel asks for the ACL in each permission check of a caller who is not the owner, unless the mode's group bits are 0. That is one more
+request for each such directory of a path, which the mount's cache answers. `ls -l` also asks for each entry's ACL, by a second walk of its path.

@@ -110,3 +110,18 @@ Three rules moved sessions: off a hot leader, at a delay of 2 ms, and by round t
 The rule for hot leaders stays: it lowered the medians in three of three pairs, though not the p99. **The rule of 2 ms is deleted**, because it acts only in an overload, where
 every move adds load. The other two rules then moved as many sessions between overloaded servers, so no session now moves to a delay over 3 ms. The rule by round trip was not
 compared again; it needs [separate machines](cluster-latency.md). `overload-peak` still has 0 to 25 redirects, which leave its sessions uneven. Their rule and their cost were not traced.
+
+## The rules in detail
+
+Every call of a session passes through its session server, so a slow or heavily loaded server delays them all. Such a server **redirects** sessions
+to faster ones. A server's **latency** is its [round trip](../docs/design/batching.md) plus twice the time that input waits for its event loops.
+
+| A server redirects when | To a server |
+|---|---|
+| It is a [hot leader](../docs/design/replication.md) without [session loops](../docs/design/threads.md), and input waits over 0.3 ms | That is no hot leader, and has a shorter delay |
+| Its latency is 15% above the median server's, and its round trip 0.75 ms longer | In the faster half |
+
+No session moves to a longer latency, or to a server where input waits over 3 ms. A session loop redirects up to 200 sessions a second. By the last rule, the rate is proportional to the excess
+latency, so that the sessions settle. A [degraded](../docs/design/slow-servers.md) server redirects all its sessions at once, whatever their caches. The library connects
+to the new server first, then drops its grants and resends its calls in flight. It moves at most every 3 s, or 10 ms for each cache entry that its last move dropped, and not if `session_server` is set.
+It also stays if its cache has over 1,024 entries more than it has made calls in the last seconds, because the refill would outweigh its load.

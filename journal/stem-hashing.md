@@ -69,3 +69,26 @@ only in this change, and both predate the one-round commit and the loops.
 
 The median gained 5%, and one run lost. That is less than the guess of 20%, which came from runs without any rename. Stems remove only half of the
 transactions, and at this offered rate the 280,000 stats a second take their share whatever the writers do. One stem reaches 86% to 94% of the usual rate.
+
+## The rules in detail
+
+Many programs write a file under a temporary name that they derive from the final one. A name's **stem** is the name without
+such a marker. The first 10 of the 48 bits of a name's hash come from its stem, so both names are in one fragment. The rename
+is then one record, and the inode stays beside its name.
+
+| Removed from a name | Examples with the stem `NAME` |
+|---|---|
+| Leading dots | `.NAME` |
+| After a leading dot, an extension of six letters and digits that are neither all lower case nor all digits | `.NAME.aB3xYz` |
+| The extensions `tmp`, `temp`, `part`, `partial`, `filepart`, `download`, `crdownload`, `incomplete`, `inprogress`, `new`, `lock` and `_COPYING_` | `NAME.part`, `NAME.lock.tmp` |
+| `.tmp` or `.tmp.` and then letters, digits, `-` and `_`, with at least one digit or capital | `NAME.tmp.1234`, `NAME.tmp-aB3xYz` |
+| Eight hexadecimal digits before `.partial` | `NAME.0123abcd.partial` |
+
+When one stem has gained 4,096 names on a shard, its fragment splits in place down to those 10 bits. That range then splits
+further and spreads over the servers. Renames within it, which has 1/1,024 of the directory's stems, cross shards again.
+
+Any other rename, such as from a name that `mkstemp` chose, usually leaves the inode on another shard than its name. The unlink
+of that file is a [transaction](../docs/design/transactions.md). In an uncached stat, the name's shard forwards the read to the inode's, which answers the session server.
+The session server asks the inode's shard itself if it got a grant on the name, or has no answer after 100 ms.
+
+One bit of a directory's inode number says whether it hashes stems. The root and the directories that release 0.1 created hash whole names.

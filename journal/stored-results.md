@@ -89,3 +89,20 @@ Three servers, one run each:
 | No lookup for first copies | 1 | not run |
 | A close erases the floor after a resend | 1 | not run |
 | Recovery yields only between pages of the store | 1 | not run |
+
+## The protocol in detail
+
+A client that gets no reply cannot know whether its mutation applied, so it sends it again. Each mutation carries (client, sequence), and
+its result is journaled with its change. A resend finds that result and returns it.
+
+To bound the stored results, each mutation names the sequences that its client still needs, and so does a session that becomes idle or closes.
+A shard drops a client's remaining results after 15 idle minutes, and then answers its old requests with `unknown`.
+
+A result stays on the shard that executed it, although the name may move. So a split, a merge or an `rmdir` gives the next owner of the names a list of
+those shards, which it asks before it executes a mutation that may have had an earlier copy. The **request epoch**, a
+cluster-wide count of seconds that all copies of a mutation share, tells which mutations are too recent for that.
+
+Each shard stores the epoch every 30 s, also when idle, and only the leader of a shard that can commit advances it. So a restart of all
+servers takes it back by at most 40 s, and a shard keeps its results through an outage. The epochs that clients send never advance it.
+A server that has neither led a shard nor seen the epoch advance for 30 s sends none. Its clients keep their last epoch for 2 minutes, and
+then hold their mutations back.

@@ -30,3 +30,11 @@ runs failed because of the test's own changes: its row had a kind that every aut
 
 A connection keeps its version across a finalization, so a mount that was started before it gets the new features only after a reconnection. The check
 of the next version has no mount, and no file contents.
+
+## The handshake in detail
+
+Each message between servers has its version in its first byte, because the loops that share a frame learn of a change at different times.
+
+A client starts a connection in the version before its latest, and its `Hello` names both. So it can send calls without waiting. `Welcome` has the lower of the client's
+latest version and the active one. The server uses that from then on, and the client after its `SelectVersion`. A connection keeps its version across a finalization.
+The session server decodes and encodes every call anyway, so only it translates.
