@@ -78,3 +78,100 @@ Each ran alone. The four columns count the failed seeds of `ContentFaultTest`. T
 | Collection: no dead pack is deleted | 10 | 20 | Not run | Not run | Not run |
 
 The first eight ran before collection was part of the runs. Any change of the servers shifts these counts.
+
+## Details as built
+
+[The manual](../docs/design/client-files.md) has the overview.
+
+### Classes
+
+| Class | Job |
+|---|---|
+| `FileTable` | The files of one session, their common budgets, and the routing of recalls |
+| `ContentFile` | The handles and the lease of one file |
+| `Publisher` | Its changes, from the buffer to their commits |
+| `PublishedView` | One published version: the cached extent map, the cached bytes, and the GETs |
+| `ContentService`, `ThreadedFile` | The same for programs with threads |
+
+The logic is single-threaded. A `ContentService` guards it with one mutex, which any thread takes directly, so a buffered write costs no thread switch.
+
+### States of the lease
+
+While a client has a lease, the size and bytes that it sees change only by its own calls. Before a lease ends, the page cache writes back and drops its pages.
+
+| Mode | Is | Ends when |
+|---|---|---|
+| Shared | A pinned content version. No server knows of it | A refresh, an upgrade or a map read finds a newer version |
+| Exclusive | The journaled [write lease](../docs/design/contents.md#the-write-lease) | The client releases it, or a writer elsewhere recalls it |
+
+An open, a stat and a file lock **refresh** the file: they compare its size group with the pinned version, and ask a writer elsewhere to publish. That writer keeps its lease and its pages.
+A release lowers the lease to a shared one at once, and travels with the last publication. An upgrade keeps the pages if the new generation follows the pinned one.
+
+A lease is held for at least 1 ms. A shared one also waits up to 500 ms for its first read, so that a reader beside a busy writer makes progress.
+
+### Layers
+
+A write is copied once, into buffers of one checksum unit each. Those buffers become the parts of the PUT. The open **layer** of changes is **sealed** when:
+
+| Event | Detail |
+|---|---|
+| A flush or a recall | Up to 32 KiB waits for the earlier commits, so that concurrent syncs share one |
+| Time | After 0.7 s, or 2.5 s with more than 32 KiB, but only once the earlier publications have committed |
+| Size | At 8 MiB. With four publications in progress at 32 MiB, so that commits do not limit a stream. Also at 56 chunks or 2,048 ranges |
+| A truncation or a hole | Each is a layer of its own. Callers acknowledge it only after its commit |
+
+A sealed layer takes no further change, and becomes one numbered publication. Layers upload in parallel, and commit in order. So a crash leaves a prefix of the changes. A hole of more than
+63 chunks takes several publications. A publication carries the file locks that its writers held when they wrote.
+
+| Limit | Value | At the limit |
+|---|---|---|
+| Unpublished bytes of a file | 128 MiB, or 64 layers | Its writers wait |
+| Unpublished bytes of a client | 512 MiB | All files publish, and all writers wait |
+| PUTs in flight | 32 | Uploads queue |
+| Cached bytes | 256 MiB | The oldest are dropped, and first those that a stream has consumed |
+
+### Compaction
+
+The holder compacts by writing published bytes again.
+
+- An append includes each preceding extent that is at most twice as long as the bytes after it, up to 1 MiB. It uses only cached bytes, so it waits for no GET.
+- If a chunk would get 256 extents, the publication includes the shortest range that leaves 128. Holes in that range become zeros.
+
+Scattered small writes therefore cost many times their bytes. Images of virtual machines do not suit this store.
+
+### Reads
+
+A read takes the newest layer's bytes, and the rest from the pinned version. It fetches whole units and verifies each. Up to eight sequential readers of a file get readahead: four times
+the bytes that they have read, up to 64 MiB, in GETs of up to 4 MiB.
+
+### Failures
+
+| Event | Result |
+|---|---|
+| The servers or the store do not answer | The call waits, with a backoff of up to 1 s, until its caller cancels it. Nothing is discarded. Each PUT takes a new name |
+| A GET finds no object, is denied, or has a wrong checksum | The reader reads the map at the authority, which also signs again. The fifth such failure gives `EIO`, for those bytes only |
+| That map has a newer version | The shared lease ends, and the read is repeated under the next |
+| The store, the servers' disks or a quota are full | Flushes and writes fail, and the buffer stays, with an attempt every 0.5 s. Only a release, or the limit of all buffers, ends the lease, with `ENOSPC` or `EDQUOT`. A truncation that cuts off all waiting changes replaces their publications |
+| The store denies a PUT, as with a wrong clock or key | It waits as in an outage. The mount's log and the message of a timeout name the cause |
+| The servers refuse a publication otherwise, or another client has broken the lease | The lease ends, with `EIO` |
+
+Such an end discards the unpublished changes. Every handle that was open for writing then gets the error from all its later changes and flushes. New handles start from the published state.
+
+### Simulation
+
+`tests/simulation/contents` runs this logic on two to four mounts, with real servers, their packs and their collection, and a faulty store in memory. A mount can pause after any step of its loop.
+
+The checker records each change as a state in a tree, since a mount that loses its lease continues a branch that is never published. It requires that:
+
+- all states that a flush or another mount has confirmed lie on one path;
+- each read returns exactly the bytes of the state that its lease has pinned;
+- a refresh or an acquisition includes every confirmed state, and without faults every buffered write too;
+- a change fails only with `EIO`, and only if its mount could be silent while another wrote that file;
+- after the faults, every call ends and a scrub finds no problem;
+- once the files are removed, the store becomes empty.
+
+```sh
+FIELDLOCK_FIRST_SEED=1000 FIELDLOCK_SEED_COUNT=500 build/release/bin/contents_simulation_test --gtest_filter='ContentFaultTest.*'
+```
+
+`FIELDLOCK_TRACE=1` prints each event, and `FIELDLOCK_PRINT_PROBES=1` the counts of rare branches.

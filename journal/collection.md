@@ -74,3 +74,63 @@ only a marker: while it exists, the permit excludes bases. So `freeze` needs no 
 
 `scrub --objects` could have read the objects of its cut, but the collector deletes some of them meanwhile, and a pin for a scrub would outlive a killed command. The leaders instead verify their current rows, with the
 code of the relocation, and read the row again before they report a missing object.
+
+## Details as built
+
+[The manual](../docs/design/collection.md) has the overview.
+
+### Passes
+
+Each shard makes a pass over its dead objects every 10 s, or every fifth of `content_retention_ms` if that is shorter, with 32 DELETEs in flight. Objects that are pinned or inherited move to another
+index, which is read only after a release, an adoption or a change of leader.
+
+The [bases](../docs/guide/data-directory.md#migrating-to-a-content-store) of a frozen data directory are deleted in the same way. They belong to the epoch that froze it, and count as born before every pin.
+
+### Closed names
+
+A name is **closed** when no later commit can refer to it. Only then may its object be deleted. `ShardStore::is_closed` decides it:
+
+| Object | Closed when |
+|---|---|
+| Block | Its publication has committed, its lease has ended, or its inode is erased |
+| Pack | Every plan that can name it has ended, or a later term has begun |
+
+### Relocation
+
+An object is **sparse** when less than half of its bytes are live. The leader reads it, verifies its checksums, and writes the live bytes of several such objects as one pack.
+It then replaces each extent that still names the source, which so dies. No byte of a file changes, so nothing is recalled: a reader that finds the old object gone reads the map again.
+
+A shard reads at most 1 MiB/s for this, and counts each object as at least 256 KiB. Pinned objects are relocated too, because overlapping backups would otherwise keep them for ever. Inherited ones are not.
+
+### Pins and markers
+
+Each shard has a **pin clock**, which stamps the birth and death of every object. A backup advances it on all shards before its cut (`begin`) and at its
+end (`end`). The pin keeps an object if `birth < end` and `death >= begin`, so a file that lives only between two backups is freed at once.
+
+Clusters that share a store coordinate by **markers**, which `src/contents/markers/markers.h` lists. Each command writes its own marker before it looks for the other's.
+
+| Command | Steps |
+|---|---|
+| `backup` | Begins the pins. Registers as a dependent of each backup that its cluster inherits from. Writes the backup's marker. Copies the cut. Ends the pins |
+| `restore` | Registers the new cluster as a dependent of the backup, and of each backup that this inherits from. Requires no release marker, and then the backup's marker |
+| `backups release` | Writes a release marker, and requires no dependent. Claims that marker's **verdict** exclusively. Erases the pins. Deletes the backup's marker, and then its own. If it is refused, it claims the verdicts of other releases instead, and deletes their markers |
+
+A restored cluster has its own epoch. It writes only under that, and keeps the rows of inherited objects that die, so that an adoption can delete them.
+
+### Permits
+
+| Check | Stops |
+|---|---|
+| The newest token in the store is one that this leader drew. At each pass it journals the next token, creates it exclusively, and lists the tokens | A cluster that was rolled back, and one of two copies |
+| Some server has the **location** that the token records for it: its data directory's inode number and birth time, the disk's serial or device number, and the addresses of the machine's network cards, or else its boot id | A copy of the files or of the block devices, even while the original is stopped |
+| Before its first token, the leader has seen no other cluster's heartbeat for three passes | Any copy while the original runs |
+| Each backup marker of the epoch has a pin | A cluster that has lost a pin |
+| The epoch has no successor | A source that was adopted |
+
+So deletions pause for about 30 s after the root's shard changes its leader. While the store is full and takes no token, they continue under the last one.
+
+### Steps of an adoption
+
+1. It deletes the source's heartbeats, and requires that none appears for 45 s.
+2. It requires that each of the source's backups is the restored one, or had ended before that cut. The cluster has no row for the objects of a later one.
+3. It creates the epoch's successor marker exclusively, and journals the adoption.

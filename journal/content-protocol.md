@@ -100,3 +100,99 @@ every result and reconnected. The first simulated call found it.
 ## Not built
 
 A server that alone cannot reach the store keeps leading its shards, and small publications there wait. It logs the store's error. Handing the shards over needs every server to probe the store and to compare its result with its peers'.
+
+## Details as built
+
+[The manual](../docs/design/contents.md) has the overview.
+
+### Objects
+
+| Object | Name | Contents |
+|---|---|---|
+| Block | `objects/EPOCH/SHARD/BUCKET/INODE.GENERATION.PUBLICATION.INDEX` | Pieces of one file |
+| Pack | `objects/EPOCH/SHARD/BUCKET/pack.TERM.INDEX` | Pieces of many files, and a trailer that lists them |
+| Base | `BUCKET/INODE[.GENERATION]` | A file that release 0.4 or earlier wrote. It is read-only, and has no checksums |
+
+`EPOCH` changes with each restore, and `BUCKET` spreads the names over 256 directories, in runs of 4,096. A **piece** is one contiguous range of a file. It is divided into **units** at the multiples of
+32 KiB, and each unit ends with an XXH3 checksum that is seeded with the inode and the offset. The writer computes it, and every read verifies it. `src/contents/format` defines all this.
+
+### Rows
+
+`src/server/namespace/extent_rows.h` defines them. All are on the shard of their inode.
+
+| Row | Key | Value |
+|---|---|---|
+| Map state | The last field of the inode | The lease's generation and holder, the latest publication, the content version, the base's size, a pending trim |
+| Chunk | Inode, offset / 8 MiB | Sorted extents: inline bytes, a range of a piece, or a hole over the base |
+| Object | Its name's numbers | Size, live bytes, and the stamps of its birth and death |
+| Pending work | Kind, and inode or object | An index of nameless files, trims, dead bases, and dead and sparse objects |
+
+A file of 4 to 8 KiB with a name of the workloads takes about 70 bytes in a server's tables.
+
+A byte without an extent comes from the base if it lies below the base's size, and is zero otherwise.
+
+The `size` group shows the content version, the generation, the allocated bytes and whether there is a writer. A reader keeps its cached bytes for as long as the version is the same,
+so it needs no state on the servers beyond its grant on that group.
+
+### Calls
+
+`src/client/content_calls.h` sends them. The mutations are in `src/common/protocol/mutation.h`, and the others in `file_calls.h` beside it.
+
+| Call | Needs | Effect |
+|---|---|---|
+| `Create` with a `FileCreation` | As any create | Can acquire the lease, and can omit the name |
+| `PublishFile` | As a create, and as a rename to replace a file | Creates a file with its name, attributes and up to 32 KiB in one commit, without a lease. The leader first draws the inode number, on which the checksums depend, and writes the pack |
+| `AcquireLease` | Write permission | Recalls any holder, and starts the next generation |
+| `UploadSigning` | The lease | Signs the PUTs of blocks. It commits nothing |
+| `Publication` | The lease | Atomically writes pieces, punches holes or sets the size. It can release the lease |
+| `ReleaseLease` | | Ends the client's lease, and tells which publication committed last |
+| `Link` with `should_replace` | As a rename | Gives a nameless file its name, in place of any other file |
+| `RecordAccess` | Read or execute permission | Advances an atime that is over a day old |
+| `ObjectSigning` | An admin | Signs the GETs of an object of a backup |
+| `MapRead` | Read permission | Returns the size group and up to 256 extents of one version, with signed GETs |
+| `FlushRequest` | | Asks the holder to publish, and returns the size group |
+| `RecallAnswer`, `RetentionReport` | | Show that a holder is alive, and that files are open |
+| `StoreQuery` | | Returns the store's location, without its key, and the epoch |
+
+### Publications
+
+- A publication never changes after it is sent. Truncations by the holder are publications too, so a delayed one cannot erase later bytes.
+- A repetition succeeds and changes nothing. The inode remembers its latest publication beyond the lease, and checks that first. Once a later generation has begun, a repetition yields version 0, so that its client revalidates its cache.
+- A refusal, such as `ENOSPC`, ends the lease in the same commit. So no delayed copy can apply after the client has discarded its bytes. With `can_wait_for_space`, `ENOSPC` and `EDQUOT` do not.
+- The request lists pieces, and the server derives the extents. So an extent cannot be empty, or reach another file's bytes.
+- With a directory store, the leader first checks that it sees each block. A client that writes to a copy of the store gets `ENODATA`.
+
+A truncation erases up to 16 chunks in its own commit. Beyond that it hides them, and the leader **trims** them in the background. A write into a hidden chunk waits for the trim.
+
+### Packs
+
+The leader packs a payload before it takes any lock. An idle leader writes at once. While a pack is being written, the next one starts after 20 ms or the recent latency of a PUT, whichever is longer, or at 4 MiB.
+At most 4 are in flight. A PUT that takes 200 ms and 3 times that latency is repeated once under another name, and the first success wins. A pack whose requests were all refused is deleted at once.
+
+At most 4,096 publications with 16 MiB wait for the store on each shard. The leader refuses further ones, and those whose PUT has failed, and their clients resend them after a backoff.
+So a slow store gets no additional requests, and calls that need no contents keep their capacity.
+
+### Delivery of a recall
+
+The authority pushes the recall to the session server that last forwarded a call of the holder. Without an answer it repeats the recall to all servers, at most every 100 ms. A session with open
+files keeps a connection even when idle, and its answers bypass pacing and admission. A waiter that stops renewing its session's lease leaves the queue.
+
+| The holder | Loses the lease after |
+|---|---|
+| Does not answer | One lease duration |
+| Answers, and does not release | A further 30 s. That time runs only while the leader's probes of the store succeed, and no publication of the holder is stuck on the shard |
+
+A reader recalls nothing. If the size group shows a writer, it sends a `FlushRequest`, and the holder publishes and keeps its lease. The request waits for one lease duration at most. After such a
+timeout, further requests do not wait until the holder has answered one. So a dead writer or a store outage delays `open` and `stat` once.
+
+### Reports of open files
+
+A file with a map state outlives its last name, with link count 0. Calls by handle keep working on it, and no directory counts its bytes. A file that was created nameless, as by `O_TMPFILE`, can be linked once;
+no other can. Sessions report their open files every 4.5 s. A bind mount or `O_PATH` sends no open, so every 9 s a mount reports all files of its kernel, and drops the dentries of the nameless ones. The leader erases a nameless file when its **retention**, `content_retention_ms` or 45 s, has passed.
+
+### Signatures
+
+| The certificate | Blocks | Packs | A unit with dead bytes |
+|---|---|---|---|
+| Can act as the file's owner | Any range | The exact range of each extent, in parts of up to 1 MiB | Is signed too |
+| Cannot | The exact range, likewise | The same | The leader reads it, and returns its live bytes. If that fails, only that extent is unreadable |

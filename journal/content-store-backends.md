@@ -32,3 +32,13 @@ store. So a failed or stalled PUT starts probes, three failures make the peers p
 - The test fixture took MinIO to be ready when a PUT succeeded. In 1 of 16 runs it still answered other keys with 503 `XMinioIAMNotInitialized`. The fixture now waits for a 403.
 
 The signer reproduces the presigned URL of the example in Amazon's reference. Nothing has run against AWS itself.
+
+## Details as built
+
+[The manual](../docs/guide/content-store.md) has the overview.
+
+### Endpoints
+
+Several hosts are endpoints of one service. A request goes to the one with the fewest running requests, and to another after a 5xx, a broken connection or 10 s
+without progress. A failed endpoint is avoided for 1 to 30 s. Every request has the first endpoint in its `Host` header, so the others must accept that name.
+A process halves its requests in flight, down to 2, after a 429, a 503, a timeout or a small transfer that takes 1 s. The tests pass with MinIO and with Ceph's `radosgw` 16.

@@ -1,6 +1,6 @@
 # The kernel's pages and size under the content lease
 
-[The design](../docs/design/page-cache.md) has today's rules. This file records how they differ from those of a prototype with two mounts in one process, and why.
+[The last section](#details-as-built) has today's rules. This file records how they differ from those of a prototype with two mounts in one process, and why.
 
 ## Problem
 
@@ -101,3 +101,76 @@ On User Mode Linux 6.1.176, 6.12.113 and 7.2.7, 54 scenarios passed once each. T
 
 An independent test, by a model, paused a caller for over 5 s between two requests of one append. The recall stopped waiting for the inode lock, and the second request was then moved behind another mount's bytes, without an error.
 Such a request now fails, so the call is short. A call that has sent no request yet is still moved whole.
+
+## Details as built
+
+[The manual](../docs/design/page-cache.md) has the overview.
+
+### Rules
+
+A **fill** is a READ for the page cache. A **restoration** sets `i_size` to the file's true size.
+
+1. **Pages need the lease.** It is exclusive while a writable descriptor is open, because a mapping dirties pages without a request. A mount with only readers pins one version, until an `open`, a
+   `stat`, a file lock or a read at the end finds a newer one. The exclusive lease ends at the RELEASE of the last writable descriptor, and its clean pages stay.
+2. **A recall takes the inode lock**, by an `lseek` on the mount's own descriptor that it leaves unanswered. Every write call has then ended, so an append that the kernel splits stays whole.
+3. **A mount with a writable descriptor then sets a sentinel** as `i_size`. The kernel takes an append's position from `i_size`, and a WRITE shows neither `RWF_APPEND` nor `RWF_NOAPPEND`. A write at
+   the sentinel is an append, and is moved to the true end. Any other write stays at its offset.
+4. **A write call waits for the lease and a restoration before it copies a byte.** Each one first asks for the xattr `security.capability`, and the mount delays that reply.
+5. **No caller's GETATTR or LOOKUP changes `i_size`.** The kernel would truncate pages at an unknown later time. A lookup returns the kernel's own value. The reply to a `stat` has the true one, and an
+   invalidation of the attributes makes the kernel discard it. Only the mount's own `statx` restores the size. By rule 4, that needs no inode lock. It can wait for a fill of the last page, so a mount with readers first reads that page.
+6. **A fill waits for the exact `i_size`**, unless it lies wholly inside the file. It is padded, since a short reply would lower `i_size`.
+7. **A partial last page is evicted before it is invalidated.** A read takes its page first and `i_size` afterwards, so it could return the padding of a detached page. `POSIX_FADV_DONTNEED` fails
+   while a reader has the page, and is repeated until the mount's own `sendfile` causes a fill.
+8. **Writes and writebacks take effect in the kernel's order.** The kernel unlocks a page before it sends the WRITE, so a writeback with newer bytes can follow at once, on another thread. A writeback waits
+   until each earlier WRITE of its file is in the buffer, including those that a thread is still reading from `/dev/fuse`.
+9. **The first recall after a CREATE takes the directory's lock**, because the kernel always applies the size in that reply.
+
+### Values of the sentinel
+
+| The mount's descriptors | Sentinel | Why |
+|---|---|---|
+| All are `O_WRONLY \| O_APPEND` | A random odd value up to 72 KiB beyond the size | The file position after the append stays plausible |
+| A writer has a finite `RLIMIT_FSIZE` | A random odd value in the third quarter between the size and that limit | A write beyond the limit raises `SIGXFSZ` before any request |
+| Otherwise | Above 2^62 | It limits no read and no mapping, so a mapping follows growth elsewhere |
+
+The mount reads the limit with `prlimit`, of each opener and of the latest writer. `stat` and `SEEK_END` never return a sentinel.
+
+### Steps of a recall
+
+1. Requests that already waited for the lease finish, for at most 1 s. A new grant lasts at least 2 ms.
+2. The mount takes the inode lock, and serves requests until it has it.
+3. It holds back fills, starts the writeback of all pages, evicts the last page and invalidates the rest, on another thread.
+4. A fill that arrives meanwhile proves that its old page is gone, and may block the invalidation. So the mount abandons that, and starts another without the page.
+5. An empty `FUSE_NOTIFY_RETRIEVE` passes through the kernel's queue behind all writebacks. Before Linux 6.16, an invalidation does not wait for them.
+6. The mount sets the sentinel, and the file logic publishes the buffer and releases the lease.
+
+An `O_DIRECT` write, a moved append and a punched hole first remove their own pages in the same way.
+
+### The guard against the zeroing writeback
+
+On some kernels from Linux 6.17, such as 7.2, the writeback of the last page zeroes it beyond `i_size`, which a write call raises only at its end. So a mapping's writeback can zero the bytes of a running write.
+At its start, a mount provokes that on a private FUSE mount. Without `CAP_SYS_ADMIN`, it assumes the fault from Linux 6.16 on.
+
+Only where it exists, `ExtensionGuard` protects each write that extends a valid last page while an `O_RDWR` descriptor is open. If that page was written back during the call and the request has zeros,
+it reads the bytes from the caller's memory, or fails the write with `EIO`. It then removes the page, whose next fill waits for the end of the call.
+
+### Causes of the silent limits
+
+| Case | Cause |
+|---|---|
+| The file position after the first append under a new lease is wrong, by up to 2^62 | `generic_write_checks` takes it from `i_size` before any request |
+| A read can return the zeros after the old end of a file that grows elsewhere, if its last page is mapped or in a pipe, or if the reader stalls for 1 s | `filemap_read` reads `i_size` after it takes the page, and no eviction removes such a page |
+| An `O_DIRECT` read into a shared mapping is lost if another mount writes the mapped file during it | `invalidate_inode_pages2` detaches a pinned page |
+| A mount that is paused beyond its lease shows old bytes until it resumes | Cached reads send no request |
+| With the zeroing writeback, a descriptor's first mapped store can zero a concurrent write that extends the same page | The mount learns of a mapping only from its first writeback |
+| A write at an explicit offset that equals a sentinel below 2^62 is taken for an append. If the file has outgrown such a sentinel, a local reader can briefly see an append's bytes there | A WRITE does not show the call's flags |
+
+### Tests
+
+`page_cache_test` drives one file against a fake kernel and lease, with a clock that only the test advances. `page_scenario_test` runs processes on two real mounts against a model in shared memory, and
+SQLite and LMDB. `FIELDLOCK_SCENARIO_MS=10000` lengthens its scenarios. One also runs on any two directories, which may be the same:
+
+```sh
+build/release/bin/page-scenario                                       # Lists the scenarios
+build/release/bin/page-scenario tail_of_appender /mnt/a/empty /mnt/b/empty 10000 0
+```
