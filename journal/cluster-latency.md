@@ -47,7 +47,7 @@ Single runs on the first set, against 19.4 / 32.5 at 50,000 files/s and 28.2 / 4
 
 ## What remains
 
-[performance.md](../docs/performance.md#separate-machines) has the results. A third run at 150,000 files/s had not ended when the machines were released.
+[performance.md](figures-0.2-to-0.4.md#separate-machines) has the results. A third run at 150,000 files/s had not ended when the machines were released.
 
 - **A slow leader.** Sessions leave a machine whose host takes its cores, but its hot shards stay. In the three runs above, its commits took 13 to 19 ms against a
   mean of 10, and it served an eighth of the directory. `move_slow_leaders` ([leader-balance.md](leader-balance.md)) was not tried on those machines.

@@ -28,5 +28,5 @@ The completed rate with 220,000 files/s offered was not captured. The machine's 
 
 ## 0.4.1
 
-[performance.md](../docs/performance.md#this-release) has commit 22cc3d1 against 0.2.0. The summary of the runs at 50,000 files/s was not captured, only the line of each second.
+[performance.md](figures-0.2-to-0.4.md#this-release) has commit 22cc3d1 against 0.2.0. The summary of the runs at 50,000 files/s was not captured, only the line of each second.
 The cores waited for their host for 2 to 4 s, against 2 to 27 s; the latter run has the worst main-job figures of 0.2.0.

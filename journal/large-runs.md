@@ -3,7 +3,7 @@
 ## Problem
 
 The runs with 40,000 sessions under faults, with a full cluster and with 1,000 machines had not been made since the servers got several loops and
-one-round commits. Those of 0.1.0 used scripts outside the project, so nobody could repeat them. [benchmarks.md](../docs/reference/benchmarks.md#large-runs) now has the commands.
+one-round commits. Those of 0.1.0 used scripts outside the project, so nobody could repeat them. [benchmarks.md](../tools/bench/README.md#large-runs) now has the commands.
 
 The machines are virtual, on shared hosts whose speeds can differ by a factor of 2, and their traffic passes through user-space tunnels. Latencies are in ms, and `;` separates runs.
 

@@ -88,7 +88,7 @@ It had taken 1.6 to 6 s. Those are single runs of a build with `-O1`, on three s
 
 ## Tools
 
-[performance.md](../docs/performance.md#scans-and-tools) has the comparison. The largest losses against the local disk are the environment's creation and
+[performance.md](figures-0.2-to-0.4.md#scans-and-tools) has the comparison. The largest losses against the local disk are the environment's creation and
 `rm -r`, and the confirmed stall came from profiling them. The servers' counters show what remains for each file:
 
 | Command | Commits | Other round trips |
