@@ -85,3 +85,8 @@ A read of 6 KB from a pack of 400 KB still moves the whole pack. These are CPU t
 | SeaweedFS 4.18 | 13.9 ms, 3.5 of them in its one filer | 3.2 ms, 0.5 of them there | 14 KB |
 
 That filer would bound a run at about 2,300 PUTs and 16,000 GETs a second, and its first conditional PUT of an existing name hung for 15 s. Commit 415e07c3 has that variant, and the next reverts it.
+
+## Where the library is
+
+It appends to `LD_PRELOAD` and `ASAN_OPTIONS`. The library is `PREFIX/lib/fieldlock/libfieldlock-aliases.so`. An executable that was copied alone writes it to the first usable
+of `$XDG_CACHE_HOME/fieldlock`, `/var/cache/fieldlock` (root), `~/.cache/fieldlock` and `fieldlock-UID` in `$TMPDIR` or `/tmp`. Do not export a path in `/tmp` to another node, where another user could own it.

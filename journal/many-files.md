@@ -81,3 +81,47 @@ mix. A resumed transfer gets a new id for the same reason.
 With real processes, a server that was killed after its first segment wrote 809 MB after the restart, of a store of
 1,098 MB, and `fieldlock-fill verify` passed afterwards. The simulator reaches a resumption in about 1 of 200 seeds,
 so the directed tests in `durability_test.cc` carry most of the coverage.
+
+## The projection for 3 billion files, and the tool that fills a cluster
+
+These are **projections from measurements of release 0.1.0**, which have not been repeated. They come from
+one run that stored 3 billion empty files on 80 servers of 2 cores and 8 GiB, with
+`--failure-tolerance 1`. Each server held 112 million files, in 47 bytes a file and 59 during compactions. The highest peak of
+resident memory was 969 MiB, and a restart took about 2 s at every size.
+
+| For each server | `failure_tolerance` 7 (default) | 2 | 1 |
+|---|---|---|---|
+| Copies of a file | 15 | 5 | 3 |
+| Files stored | 2.8 billion | 940 million | 560 million |
+| Store at the measured 47 bytes a file | 132 GB | 44 GB | 26 GB |
+| Store at 80 bytes, which allows for sizes, times and less regular names | 225 GB | 75 GB | 45 GB |
+| **Disk to provide**: twice that, for a full compaction, and a reserve | 500 GB | 170 GB | 100 GB |
+| Resident memory with the defaults | 1 to 3.25 GiB | 1 to 3.25 GiB | 1 to 3.25 GiB |
+| Bloom filters of the shards that it leads, at 3 bytes a file | 0.6 GB | 0.6 GB | 0.6 GB |
+| Catch-up of an empty disk, 47 bytes a file at 160 MB/s | 14 min | 5 min | 3 min |
+
+- Use an SSD. A stat that misses all caches reads a filter, an index and a data block for the name, and again for
+  the inode.
+- Set `cache_mib` to 2,048, so that the filters stay cached even when a server leads twice its share. The page cache
+  makes use of any further memory.
+- Xattrs and symlink targets add their own size. Each directory adds several rows; the measured trees have one
+  directory for 1,000 files.
+- Catch-up is limited by the senders' CPU, which builds the table files. It needs about one idle sender core for each 20 MB/s, and
+  uses at most four for each shard. Measured rates were 65 to 230 MB/s.
+
+`fieldlock-fill` creates files through the client library in constant memory. Each directory gets 1,000 empty files
+with names of 44 to 63 bytes, such as `korvath_exome_cohort_sample_0000001_0042_9f3a61c7.bam`; the eight
+hexadecimal digits are random. It is not installed, so build it in the source tree:
+
+```
+cmake --build --preset release --target fieldlock-fill
+export PATH=$PWD/build/release/bin:$PATH FIELDLOCK_CONFIG=DIR/client.toml
+fieldlock-fill --directories 30000 create
+fieldlock-fill --directories 300000 create --existing-directories 30000
+fieldlock-fill --directories 300000 verify
+```
+
+| Subcommand | What it does | Main options |
+|---|---|---|
+| `create` | Creates the tree under `--root`, or extends it. It fails on a directory that exists, so an interrupted run cannot be continued | `--process-count`, `--process-index`, `--writers`, `--calls-per-writer` |
+| `verify` | Requires exact recursive totals. Then it stats random directories and files, checks their type, mode and parent, and creates and unlinks a file beside each | `--duration`, `--sessions` |

@@ -96,3 +96,64 @@ A thread that waits for an inode's lock in the kernel has sent no request, and n
 after one has expired would fail calls to healthy shards. So `BlockedThreads` records which threads are in state D when a request
 times out. Their timeouts run from then, which limits a queue of any length to about two timeouts.
 Without it, 24 calls of `fchmod` with a timeout of 2 s took 48.0 s.
+
+## The resulting behaviour in detail
+
+When a program looks up the entries of a directory that it has listed, in the order of the listing, of names or of inode numbers,
+the mount **prefetches** the attributes of the next 16 to 256 into that cache. `scripts/measure-scans` times such programs.
+
+`st_ino` is the same on all mounts, and survives restarts and restores. It is a permutation of the number that `fieldlock stat` and the libraries use. A directory's link count is 2 plus its subdirectories, and its size is its count of entries. `stat` of a directory
+gathers its statistics; passing through it does not. To tell the two apart, a mount by root reads the caller's
+`/proc/PID/stack`. Where it cannot, it gathers for both, which is much slower.
+
+### Permissions
+
+On a mount by root, the kernel makes the checks of a local file system, including those of ACLs, `inotify` and the
+`fs.protected_*` settings. The cluster also checks each change, with the caller's uid, gid and supplementary groups. For the
+cluster, uid 0 has every capability and other users have none.
+
+The kernel checks against its own copy of an inode. After a chmod or a chown elsewhere, the mount corrects that copy before it
+answers.
+
+Two cases have fewer checks, because the kernel does not know which user the cluster sees:
+
+- A mount that is not run by root, or has a user's certificate, acts for one user and makes the checks itself. It cannot check
+  `inotify`, `fanotify`, `.`, `..`, the opening of FIFOs and sockets, or `fs.protected_*` other than `protected_hardlinks`. Up to Linux 7.2, it denies
+  the lookup of a directory that has something mounted beneath it with `ENOMEM`, because `EACCES` would unmount that.
+- If the certificate squashes root, `access` and the checks just listed may still permit root. Reads and changes are denied.
+
+### Renames and removals elsewhere
+
+After another client moves a directory, `..` leads to the new parent at once, or fails with `ESTALE` if the kernel's cache
+cannot be corrected within 2 s. `getcwd` asks no file system, so the mount corrects it in the background, twice a second.
+A mount for one user corrects `..` only in that way.
+
+The kernel needs two locks for that correction, and does not wait for them. So for its duration, new renames and new path walks through the old parent wait.
+If the kernel has had to repeat the call, renames also wait until its path is resolved, for at most 0.5 s after that correction.
+A call by the new path can still fail with `ESTALE`.
+
+If the certificate squashes root and can list the new parent neither as the caller nor as its owner, the mount cannot find the new name. The directory stays usable, and `..` is correct. Until its new path is
+looked up, `getcwd` has a component `unknown-name-INODE---` of 256 bytes, which no path can resolve.
+
+A file system that is mounted beneath the directory moves with it, if a process in the mount's PID namespace has it in its mount namespace. Otherwise the kernel unmounts it at the next lookup of the old name.
+That lookup fails once with `EINTR` if it overlaps the rename, if only another mount namespace has that file system, or if the mount is for one user. It still unmounts if the kernel's cache cannot be corrected within 2 s, as during
+a create of the old name on a mount for one user.
+
+An inode that is removed while it is in use stays usable. A file that a mount has created or written stays one file for all mounts, with link count 0, until `content_retention_ms` (45 s) after its last use. A mount
+that is paused or cut off for longer can get `ESTALE`. Of any other inode, a mount other than the removing one reports the attributes that it saw last, and may give `ESTALE` for xattrs.
+
+### Timeouts and signals
+
+Reads, writes, writebacks, `fsync`, `close` and lock calls wait out an outage, as on a `hard` NFS mount. With `--timeout-ms`, they fail with `ETIMEDOUT`, and a lock call with `ENOLCK`.
+They never give `EAGAIN` for a timeout, because programs take that for the end of a file or drop their bytes. Other calls always have a timeout, and then fail with `EAGAIN` (nothing
+happened) or `ETIMEDOUT` (the change may still apply). A mount that is told to stop ends all waits after 30 s, or after `--timeout-ms`.
+
+All waits of one request share one timeout. A call that first queues for a lock in the kernel, as changes of one file or
+directory do, takes about two timeouts at most. A lookup of a cached directory that times out fails with `EINTR`. For timeouts and signals, file lock calls follow their own rules.
+
+A fatal signal ends a request within 0.2 s, and its change applies wholly or not at all, possibly later. Other signals
+interrupt nothing, and no signal ends a wait for a lock in the kernel or for the writeback of a mapping.
+
+A rename that waits for a stuck client releases the kernel's locks after 100 ms, plus the time of any failover. On a mount for one user,
+that holds only for a rename between two directories whose paths have a directory of the mount. Other changes keep the lock of their file or directory for that one lease. Calls on that mount that need the
+lock wait too; if one is a rename between directories, so do all such renames.

@@ -191,3 +191,15 @@ The narrower rules found no new difference.
 
 The kernel looks a name up and opens the inode in two requests, and an inode goes with its last name. It retries once
 after `ESTALE`. With one mount renaming over a name in a loop and another reading it, 1 of 653 opens failed.
+
+## The resulting threads and connections
+
+Up to 16 threads, and at most half of the cores but at least two, read the kernel's requests. With eight or more
+cores they poll for 200 µs after a request, if that mostly finds the next one and the mount is busy or the machine idle. Lookups, `stat` of a closed file, renames and creates hold no thread while they wait
+for the cluster. Other requests do, up to 1,024 at once. One that waits for a further request of the kernel does not count towards that limit.
+
+While one thread sends all requests, a mount with `CAP_SYS_NICE` serves them on that thread's core, under the policy `SCHED_IDLE`. That
+makes a cached request twice as fast. If that core is busy, the first request of another thread waits up to 2.2 ms.
+
+A mount has one session, and its first file lock opens another. If all
+servers are at `127.0.0.1`, it keeps off the cores of their real-time threads.

@@ -28,3 +28,26 @@ releases, and each can be rolled back. Only version 1 exists, so only the refusa
 
 The build is named by the linker's build id. A commit hash is stale when it is set at configuration time, relinks
 everything at each commit otherwise, and is absent from a source archive.
+
+## The resulting steps and conditions
+
+For each server, or each id that is given, the command:
+
+1. Drains it, if the others can keep the failure tolerance F: there are more than 2 F + 1 servers.
+2. Restarts it, and waits until it answers.
+3. Resumes it, and waits until all servers are up and every shard serves.
+
+Draining hands leadership and clients over without a failover, but copies shards, which takes long on a large
+cluster. Without it, or with `--no-drain`, nothing is copied, and each restart is one server failure.
+
+Before it begins, and again before each further server, all of these must hold for 5 s:
+
+| Condition | Otherwise |
+|---|---|
+| Every server is up, every shard serves, and the membership is stable | Shards would lose their quorum |
+| No link between two other servers has failed | The restarted server may be their only relay |
+| Fewer than F other servers are low on disk space, or none | Requests that add data would fail with `ENOSPC` |
+
+The command gives up if a condition fails after 10 s at the start, or after 10 minutes later on. It also stops at the first
+server that exits or is not back in 10 minutes. Start that server with either build, run `cluster resume` if it is drained,
+and continue with the remaining ids.

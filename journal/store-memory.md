@@ -103,3 +103,28 @@ The zeros now cost as much as random bytes: 9,653 files in those 12 s against 24
 In the last row, the stalled leader of three now hands its shards over. Its successor then reached 1,458 MiB, which fits the 1 GiB of `recovery_log_bytes` that it keeps for that follower.
 
 Mutations wait before they take locks. Those that already wait for a lock or a recall still run, so the limit on mutations in flight bounds that excess.
+
+## The parts of a server's memory, and their measured peaks
+
+| Part | Bound | With the defaults |
+|---|---|---|
+| Blocks, indexes and filters of the store | `cache_mib` | 256 MiB |
+| Rows of the shards that it leads | `row_cache_mib`, plus 40% to 80% for their index. The shard loops divide it equally | 230 MiB |
+| Log entries before their checkpoint | 1 to 2 times `checkpoint_mib` | 96 MiB |
+| Code, buffers, compactions, the allocator's thread caches and the freed pages that it keeps for two minutes | 200 to 300 MiB under load | 300 MiB |
+| While the store lags: log entries | 8 times `checkpoint_mib`, plus the entries in flight | 384 MiB |
+| While the store lags: rows of the entries that it leads, which cannot be evicted | Entries of 4 times `checkpoint_mib`; the rows of creates take about 4.5 times their size | 290 MiB for a third of the writes, 860 MiB for all |
+| Logs for a follower that is down or catches up | `retained_log_bytes` and `recovery_log_bytes` | 128 MiB and 1 GiB |
+
+Sessions add their cached values and replies.
+The file count adds a reader and two descriptors for each table file of 64 MiB. The compaction after a catch-up has 16 MiB of readahead
+buffers, but at least 16 KiB for each received file.
+
+These peaks of resident memory are from one run each, on a 32-core machine under other load. The journal has the method.
+
+| Servers | Session and shard loops | `cache_mib`, `row_cache_mib`, `checkpoint_mib` | Load | Peak, MiB |
+|---|---|---|---|---|
+| 1 | 1, 0 | 256, 128, 48 | Creates, in a new directory for each 1.5 million | 830, from 13 to 33 million files |
+| 3 | 2, 2 | 256, 128, 48 | Creates, in a new directory for each 5 million | 850 from 15 to 45 million files; 914 at 52 million, with 340,000 creates/s and after a pause of all servers |
+| 1 | 4, 4 | 64, 32, 16 | `fieldlock-fill` | 345 at 10 million files, 347 at 32 million |
+| 3 | 2, 2 | 256, 128, 48 | Creates while all checkpoints stop for 50 s, with an empty block cache | 1,178 |
