@@ -64,3 +64,22 @@ the session was not built, because readers would write shared memory.
 
 An earlier 1.9 M/s was an unpinned thread on a busy machine. The writer of the lock now scans only the slots of threads that
 have read that session; that gain was not measured.
+
+## Which calls miss the cache
+
+- Request only the groups that you need. Directory statistics are never cached, so `Groups::all` on a directory
+  always sends a message.
+- `Client::stat` allocates nothing on a hit without symlinks. Threads that share a `Client` do not contend.
+- An absent name directly below a handle is a hit only with the directory's ownership, which root caches at its second lookup.
+- Under a cached parent directory, a stat or a mutation by path takes one call. A change of attributes takes two
+  if the inode is on another shard than its name.
+- A busy shard lets clients cache only the files that are read repeatedly. In C++, `Stat::is_prefetch` announces a second read:
+  the answer then stays cached until the shard has served about 3,000 further prefetches.
+- In C++, `CallOptions::should_cache_result` makes a create or a change of attributes cache its inode for about 2 s. A stat that lacks only its `optional_groups` is a hit without them,
+  and one with `reserves_names` delays changes of its names by up to 250 ms.
+- One call resolves an uncached path and caches all its components. A symlink, `.`, `..` or the 129th name starts another.
+  A stat needs no further call, and a mutation travels in the same message. It follows in a call
+  of its own for `link`, `lock`, `unlock`, a rename between directories and a path that ends in a slash.
+- A session keeps its lease for 31 s after its last call, and then empties its cache.
+- The cache holds `max_cached_grant_count` names and inodes (default 65,536); 256 bytes of xattrs or symlink
+  target count as one more. When it is full, the older half goes.

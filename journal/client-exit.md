@@ -28,3 +28,24 @@ four more causes. `tests/cluster/bindings/exiting_client.cc` has one scenario fo
 - **Fork.** A child that inherits one of OpenSSL's global locks would hang in its own handshake, so `fork` waits until no
   thread is in a handshake step. This came from reading, not from an observed hang. Inherited clients also refuse cache
   hits, because the parent acknowledges the revokes.
+
+## Callbacks at the end of a session
+
+- A callback runs exactly once: on the calling thread if the cache answers, otherwise on an I/O thread. Callbacks nest at most 16 deep;
+  the next one runs later, on an I/O thread.
+- A callback must not block, because its thread also renews leases. It can start asynchronous calls; a blocking
+  call that needs a message fails there with `EINVAL`.
+- Calls in flight together apply in any order. Those of one session that start together share a frame.
+- `~Client` ends unfinished calls with `retry` or `unknown`, releases its locks (for up to 1 s) and gives up
+  its grants. Inside a callback it returns at once and does this in the background. Calls that their callbacks start
+  meanwhile fail with `retry`; after 262,144 of them, the callbacks are destroyed without running.
+
+## Exit and fork
+
+A process may exit with open clients and calls in flight, also from a callback. A client that is not destroyed sends no
+goodbye, so conflicting writes wait for its lease.
+
+- `atexit` handlers and static destructors may call and close clients. If a callback calls `exit`, they run on its I/O
+  thread, and must not wait for calls.
+- When a thread calls `exit`, other threads may keep calling a static `Client`; those calls fail with `retry`. No other
+  destroyed `Client` may be used.

@@ -38,3 +38,15 @@ joined the queue of every server and reached the front of several at about the s
   not keep it for 30 s more, so the session ends the lease itself when it stops.
 - After `expired`, a client that sent one copy takes a new sequence number. That is safe only if the router of the
   session server had no ambiguous copy either, so the router hides `expired` in that case, as it hides `refused`.
+
+## When a session leaves its server
+
+| Failure of the session server | The session leaves |
+|---|---|
+| Connection closed or refused | At once |
+| Silent, with calls waiting | 2/5 of a lease (0.4 to 1 s) after a renewal, which it sends every lease/4 |
+| Reaches no majority | After it has reported that for lease/4 |
+| Cannot reach a leader that the other servers follow, with calls waiting | 1.5 s later than that |
+
+A session tries the other servers in random order, and doubles its parallel attempts every 200 ms while they hang.
+Its first server gets 1 s. It stays with the server that answers, and drops its cache on each change.

@@ -94,3 +94,52 @@ and takes 0.19 s; to depth 20,480 it takes 2.2 s.
 | `backup` | 0.12 s | 0.41 s |
 | `chmod -R` | 4.7 s, 19 MiB | 68 s, 50 MiB |
 | `rm -r` | 20 s (ef3157b: 45 s) | Not measured as a whole after the fix above |
+
+## Reports and rollups in detail
+
+A directory that is on its parent's shard sends no report. It updates its entry in the shard's
+pending log entry, and waits for no commit.
+
+An idle directory reports at once. It then pauses, so that its next report covers many changes. A report carries the age of its
+oldest change, and a pause ends when that age reaches 200 ms, or after 20 ms if that is later. A change therefore meets
+one long pause at most.
+
+Two rules keep a contended directory from starving its reports:
+
+- A rename or a split copies the entry that it has locked, so a report must not change it. The report queues for those locks as a
+  reader, which waits for one writer at most. After 250 ms it is **deferred**, and sent again.
+- A report is also deferred if the directory has been renamed meanwhile. After two deferrals with a committed rename between them, the directory's home keeps its
+  renames at the write barrier until a report is accounted, for at most 1 s. A lock would
+  deadlock, because names precede inodes in the order of locks.
+
+## Rollups
+
+Each report waits for a commit, which is too slow for thousands of levels. A change that has passed through 16 reports in
+a row therefore requests a **rollup**, which updates all remaining ancestors in parallel. Shallower trees never cause one.
+
+The authority of the root's shard runs one rollup at a time, for all pending requests together. Each step is one batch of
+directories for each shard:
+
+1. **Suspend.** Each directory stops its regular reports, and sends its current totals through to its parent's home.
+2. **Read.** The coordinator reads the totals again, and adds up the differences from the bottom.
+3. **Predict.** Each directory commits two new versions, and reports the coordinator's result under the first.
+4. **Resume.** Each directory sends a regular report under the second version. After a correct prediction it changes no
+   count, so no further report follows.
+
+Exactness never depends on the coordinator: the regular report replaces a wrong prediction, and reports resume by
+themselves once the root's shard has a new leader, or after 1.5 s. A rollup covers at most 8,192 directories. More take several, from the bottom up, so time and memory
+are linear in the depth. A **pass** takes the oldest request, and about 8,192 further directories of the requests that were served least often lately. So a quiet
+tree waits for at most one pass of the busy ones. The coordinator then pauses for 200 ms, or for 100 µs for each directory if that is longer and no request was left over.
+
+### Finding the ancestors
+
+The coordinator caches the parents of 200,000 to 400,000 directories, and each rollup verifies those that it uses. Finding an
+unknown ancestor takes one round trip. So a search starts others further up, which find the segments of the path in parallel.
+They start at **sampled** directories, a pseudo-random 1 in 16:
+
+- A rollup stores a **skip pointer** in each sampled directory, to the next sampled ancestor. Backups keep the pointers.
+- A tree has none if it predates 0.2.0, or if renames built it. After 64 levels without a pointer, all shards **scan** their
+  directories for sampled ones with enough subdirectories to be an ancestor. The scan ends with the search.
+
+The scan takes time in proportion to the namespace's directories. The serial search continues beside it, so the first
+change in a tree without pointers takes the shorter of the two.

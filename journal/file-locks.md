@@ -69,3 +69,53 @@ Each is one run with 3 servers and 2 mounts on a 32-core machine with a load ave
 
 An SQLite transaction makes several lock calls, and each is a commit. A mount could keep the locks of an uncontended
 file until they are recalled, as an NFSv4 delegation does. Deadlocks across files need a graph across shards.
+
+## The protocol in detail
+
+Locks are journaled, and a session renews all its locks on a shard under one **lock lease**. That lease lasts 10 s, or four grant
+leases if that is longer, and is renewed after a fifth of it. So that renewals do not queue behind its other calls, a session with file locks
+sends at most 256 KiB in each round trip.
+
+| Servers crash, pause or restart, even all of them | Holders keep their locks, and waiters their order, up to clock drift. Time in which a shard cannot serve does not count against a lease |
+| A holder's node dies, is paused, is cut off or is evicted | Its lease is **overdue** within 10.5 s. A change of the shard's leader adds the election, and up to 2.75 s for the first change or 0.75 s for a further one |
+| Another client requests, awaits or tests (`F_GETLK`) a range that conflicts with an overdue lease | That lease ends, with all its locks on the shard. So does one that is overdue for an hour under one leader |
+| The holder returns before that | It renews the lease, and has lost nothing. `fieldlock locks` lists such locks, and ends none |
+| A process on a mount exits, or a library session closes | Its locks end at once |
+| A waiter's node dies | When its turn comes, it delays the next waiter by up to 1.25 s |
+
+The lock's shard checks the fence as a fact of the mutation's [plan](../docs/design/transactions.md). A mutation on that shard costs nothing more, and any other becomes a transaction that needs both shards.
+While such a transaction is undecided, the lease's ranges are not granted again. A shard journals its 16,384 newest lost leases, and treats each ended lease that is older than those as lost.
+
+The latest wait in a cycle of owners fails with `EDEADLK`. A queued call may have returned already, so the shard first ends the polls of the other
+waits, and counts those whose sessions then repeat them. A cycle with a paused session thus lasts until its lease ends.
+
+Across files, the waiting session searches. After 0.2 s, and then at intervals that triple up to 16 s, it announces its wait to the shards on which the
+owner holds ranges. It asks its own shard for the announced waits of one blocking holder, and follows up to 12 of them. A second pass confirms each wait of a cycle.
+That search covers only range locks with `is_open`, as mounts take them, because independent threads of a library's caller often share one owner. It starts again
+with each restart of the call, so signals that restart a wait more often than every 0.8 s hide a cycle. It follows only one of several shared holders, and omits the locks of a description that its process has closed.
+
+The inode's authority keeps the holders and waiters. An owner has one of three modes at each offset, and a request changes that
+mode by this table:
+
+| Held | To unlocked | To shared | To exclusive |
+|---|---|---|---|
+| unlocked | keep | acquire | acquire |
+| shared | release | keep | acquire |
+| exclusive | release | release | keep |
+
+A request applies only if no other owner conflicts with any offset that it acquires. A release wakes the waiters.
+
+- A session sends one numbered batch at a time to each shard, and repeats it until it is answered. Each change states all ranges of
+  one owner. The shard journals the batch's outcomes with the lease, so a lock or an unlock is one commit.
+- A waiter is not journaled. When its turn comes it gets an **offer**, which keeps others out for 1 s, and its session sends the change
+  again. A cancelled or dead waiter thus has nothing to release. Each attempt carries the time waited, which restores the order at a
+  new leader, as exactly as the clients' clock rates and network delays agree. For its first second, a new leader only queues the blocking
+  calls on files that were locked or awaited, so that the earlier waiters can return.
+- A cancelled waiter makes a last attempt, which claims an offer or leaves the queue. Its call waits up to 0.2 s for that answer.
+- An acquisition that is answered after its caller has given up is undone by the next batch.
+- A holder relies on a renewal for 0.99 leases from when it sent it. The lease is overdue after 1.01. It journals the remaining time of a lease
+  whose renewal is overdue, or that it has inherited and not yet seen renewed, and a new authority waits for that time. As for grants, only the rates of the clocks matter.
+
+`src/common/protocol/file_lock_calls.h` defines the messages. A quarter of the simulator's seeds, and the campaign's workload `file-locks`, check that confirmed locks never
+overlap, and `tests/cluster/mount/compare_locks.py` compares random calls with the kernel's. `fault_model/file_locks.py` beside it
+checks real mounts under faults; it takes minutes, so the test suite omits it.

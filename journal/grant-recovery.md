@@ -40,3 +40,24 @@ directories was on the crashed server, so it measured only lookups in the root. 
 
 `models/leases.pml` has both rows. Granting before the holder's row commits, erasing the row of a live holder, and
 erasing a directory's row before its recall each yield a stale client cache there.
+
+## The rows in detail
+
+Grants are not journaled, since that would cost each read a commit. A new authority therefore asks the servers to
+**reassert** what they hold. Each [event loop](../docs/design/threads.md) of a server answers for itself, and says how many loops its process has.
+This recovery ends when all have answered, or when every lease of its predecessor has expired. An answer from another process than
+the registered one shortens nothing, because that one may still run.
+Until then its locks are in the state `recovering`: it serves reads, and writes only keys that no predecessor can have granted.
+
+Two kinds of journaled rows tell it whom to ask and what is safe. A shard issues a grant only after its rows have committed.
+
+| Row | Written by | Erased |
+|---|---|---|
+| A directory, with the hashes of up to 1,024 absent names that may be granted, 32 to a row. Further ones are not | A repeated read of an absent name | When over 32 of its names on the shard change in a second, after those grants are recalled. Absent names are then not granted until that rate falls |
+| A server that may hold grants, with its process unless several may | The first read of a process | 2 L after its lease and its last read; for a replaced process, after its lease |
+
+A shard has at most 4,096 rows of directories; above half of that, those unused for 30 s are erased likewise. So is a row 30 s after it had no room
+for a name, and a row of an earlier release that covers all names. While a shard lists over 262,144 names, a row has room for 64.
+
+The safe keys are an absent name that no row covers, an inode that the new authority created, and the names bound
+to that inode. A file can thus be created, sized and renamed right after the election, even if a holder has crashed.

@@ -199,3 +199,25 @@ appends: bytes that were appended, truncated and removed before the mount's next
 
 In one run of all release tests, both variants of `AFileTakesTwoCallsAndItsRenameTwoMore` failed in the same minute. Each had one round of 40 with extra calls: 7 for 4, and 3 for 2. Twelve further runs on an idle machine passed.
 A stall that cost the mount its grants or moved its session would explain that, but the cause was not found. The test is unchanged.
+
+## Renames and link counts in detail
+
+If the lookups of the source and the target find one inode, the kernel takes them for hard links, and reports success without a request. Another client may
+instead have renamed the inode between the two. So when two consecutive lookups of a thread find one inode under different names (`rename_sources.h`), the mount looks the
+first name up again. If both names are links of that inode, it answers normally. Otherwise:
+
+| The second lookup is | Answer |
+|---|---|
+| A rename's target | `ENOENT`. The kernel sends the rename, and the cluster decides it |
+| The target of an exchange, or of a rename with unknown flags, whose source exists | A **placeholder**: the inode's attributes under a new number. The kernel sends the rename, which has only names. The next lookup of the name replaces the placeholder |
+| In another system call, by `/proc/TID/syscall` | The inode |
+| Unknown | `ESTALE`, twice at most, because the first may only drop a stale dentry. The kernel repeats the call once |
+
+On a mount by root, a permission check precedes every lookup but a target's. A mount for one user compares the two names with the paths in the caller's memory
+(`rename_call.h`). That fails if it may not trace the caller, for a 32-bit caller, if the target is a directory or symlink whose name is also an earlier component of either path,
+or if the two names are equal and either path has no other.
+
+The kernel cannot move a directory's dentry to another parent under a rename's locks. So in a repeated rename, a mount by root also answers with a placeholder for such a source or target.
+
+The kernel decrements its link count after the reply to an unlink or a replacing rename, and refuses to link an inode whose count is 0. So for an inode with further links, the mount makes the
+kernel discard the attributes of other replies, until the caller's next request or for 1 s after the reply (`pending_unlinks.h`).

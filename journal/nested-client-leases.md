@@ -53,3 +53,16 @@ encoding, without sockets. `-O2`, jemalloc, 64 calls per frame, three runs on an
 
 A miss that creates replicas costs about ten mutations. If that matters, the next step is one replica per inode
 instead of one per group.
+
+## Counters of the session server
+
+| Counter | Meaning |
+|---|---|
+| `session.calls`, `session.refused_calls` | Calls started, and refused for overload |
+| `session.call_abandoned` | Calls stopped by their timeout or a disconnect |
+| `session.future_epoch` | Mutations refused because their request epoch is over 480 ahead of the server's |
+| `session.rejected` | Connections closed for a protocol violation or another version |
+| `session.lease_expired_during_revoke` | Clients that did not acknowledge a revoke in time |
+| `session.revoked_under_ending_lease` | Sweeps that revoked the grants of a shard that does not answer |
+| `session.replicas_discarded` | Times that all cached values of a shard were dropped |
+| `session.idle_replicas_discarded` | Those of them in which the cached values were unused |

@@ -52,3 +52,29 @@ revoke of all a session's grants.
 
 On a day when the host took 0.1 to 0.2 cores, unchanged servers (10085fa) had a calm p99 of 4.4 ms, and 6.0 and 6.5 ms with a storm: **1.4 and 1.5 times**. The calm run and the first storm had the holders' generator off the last core.
 In a trace of three servers, the loops were saturated for 0.3 s, with a median iteration of 0.1 ms and a longest of 10 ms. The p99.9 was 16 and 92 ms, so a slower host probably moves the same stalls into the p99.
+
+## Constants of grants and revokes
+
+A key cools for 500 ms after a write within 250 ms of one that needed a recall, and after any write of `link`. It also cools while a writer of more keys, such as an unlink,
+may still wait for one of its others.
+
+The authority recalls a bound before any write that would falsify it. If the second step does not come within 2 L, the
+server's next read requests a new grant.
+
+- **directories** at the first read, because every path beneath them needs them;
+- **files** at the first read while such reads are rare, and otherwise when they are read again soon. A stat by path
+  requests no grant on a file whose name was not granted;
+- **absent names** only when they are read again soon, because a first lookup usually precedes a create. For 5 s after an
+  unlink, that holds for all names of its directory on that shard, because a lookup may precede the next unlink.
+
+"Rare" is up to 500 keys a second, and "soon" is while the key is among the 8,192 recent reads that the shard remembers.
+In a nearly full table each new key costs an eviction: with over 49,152 keys, a shard admits only files and absent names
+that are read again, 200 a second. Above 65,536 it recalls the oldest keys with few holders.
+
+A server renews its leases every L/10, or L/5 in a cluster of over 32 servers. To save renewals, it drops a shard's cached
+values when none was used for 2 L, unless a client has a grant on one and the server has leases from at most 256 shards.
+
+| Limit | Default | At the limit |
+|---|---|---|
+| Revokes per iteration of the event loop | About 1,000, and the rest of that recall | Further recalls of keys with over 4 holders wait in the work queue. The limit doubles as they age, and ends at L / 10. |
+| Revoke frames per flush | 32, round robin over keys | The rest follow in later flushes. |

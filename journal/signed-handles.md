@@ -43,3 +43,21 @@ after such a refusal. So a read of a searchable directory signs its parent.
 ## Not changed
 
 A session with the data directory's id can still resize any written file. The recovery of a dead writer by a reader needs that, and the id already proves access to all contents.
+
+## The signatures in detail
+
+A signature is a 63-bit MAC of the inode, the certificate's serial number and an access mask. The MAC is one block of AES-128, with one key for each mask. The root's
+shard creates the keys at their first use and stores them in a row, and each session loop reads them once. So a signature is valid on every server, and survives
+failovers and restarts. No backup has the keys, so a restore ends all signatures.
+
+| A result with | Signs | With the access |
+|---|---|---|
+| A lookup or a read | The inode, and the parent of a searchable directory | Read and write, as far as the role could open it now |
+| A create | The new inode | Read and write |
+| A listing with the `link` group | Files with several links | None |
+
+The library keeps the signatures for all sessions of a `Cluster`, and adds them to its calls. It keeps those of open files (`Client::retain_handle`), and at least
+131,072 others that were used last.
+
+A resend finds its stored result by its sequence number, whatever its operation. Only the results of creations and locks therefore name an inode, and a lock's token
+tells the two apart. Otherwise an unlock of a guessed handle, resent as a create, would get a signature.
