@@ -7,7 +7,7 @@ reconciled them. Scripts that used the mount as a storage engineer would found t
 that a write undid a truncation, that an open log was empty elsewhere, and that whole pages overwrote another mount's bytes.
 
 The plan was CephFS's: a writer holds `size`, a reader recalls it, the authority assigns the offsets of concurrent appends, and
-a lapsed lease starts a new content generation. [docs/design/write-lock.md](../docs/design/write-lock.md) has the result. It departs from the
+a lapsed lease starts a new content generation. `docs/design/write-lock.md` of release 0.4.1 has the result. It departs from the
 plan in four ways. Options without figures were rejected by reasoning, and not built.
 
 ## One writer at a time
