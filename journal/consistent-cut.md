@@ -69,3 +69,100 @@ several threads was not tried.
   second seal at other positions.
 - Filling 100 million files through creates would have taken 22 minutes at the 75,000 per second of the busy machine.
   The large measurement restores a synthetic backup instead.
+
+## Details of scrub, backup and restore
+
+| Problem | Meaning |
+|---|---|
+| `wrong_direct_totals` | A directory's counters differ from its names and the sizes of its files |
+| `wrong_recursive_totals` | A total that a subdirectory or a shard has reported differs from its copy, or from the sum of the copies |
+| `wrong_owner_usage`, `wrong_quota_usage`, `wrong_quota_tags` | The usage of an owner or a quota differs from its inodes or directories. A restore counts the owners anew, and removing and setting a quota counts that |
+| `wrong_link_count`, `wrong_link` | An inode's link count, or its record of a link, differs from the names |
+| `dangling_name`, `orphan_inode` | A name without an inode; an inode without a name |
+| `detached_cycle` | A directory is its own ancestor |
+| `wrong_layout`, `incomplete_directory` | A directory's fragments or rows disagree, or one is missing |
+| `wrong_xattr_count`, `wrong_report_index`, `malformed_row` | Other stored copies disagree, or a row cannot be decoded |
+| `wrong_live_bytes`, `wrong_work_index` | An object's row disagrees with the extents that name it, or with the index of objects to delete |
+| `missing_object`, `damaged_object` | With `--objects`: an object that a file or a backup needs is absent, or has a wrong size or checksum |
+| `diverged_replica` | A replica differs from the majority of its shard's replicas. The first different row is named |
+
+Each problem has the inode, and the path where one is known. Totals that are still on their way to a parent are no
+problem: they are checked at the last step that they have reached. The tree is checked on each shard's leader, so a
+diverged leader also causes problems of the other kinds.
+
+With `--objects`, the servers also read every needed object of the content store, one at a time for each shard.
+With `--data-directory DIR`, scrub also checks the bases of a migrated cluster.
+
+Scrub repairs nothing. To repair a diverged replica, stop its server, remove its `data` directory and start it; it then
+copies its shards from their leaders. If the server led that shard, later changes may derive from the wrong row, so
+scrub again. Any other problem on agreeing replicas is a bug, and a backup preserves it.
+
+A scrub lists up to 1,000 problems and says if there are more. It may list fewer in a large tree, down to about 40
+for 100 million files and 1 for 3 billion.
+
+A backup verifies that it is complete. It fails if the rows that it copied differ from those of another replica; a scrub then names the
+replica to repair. Where a shard has only one running replica, it compares the copied names with their directories' counts.
+
+FILE must not exist, and only its owner can read it. It gets its name when it is complete and synced; a killed command
+leaves `FILE.NUMBER.partial`. If a server fails, the backup continues from another replica.
+`fieldlock restore --check-only FILE` checks every byte without a cluster, and prints the source's settings.
+
+Until a scrub or backup ends, or for 30 s after its command dies, the servers keep the rows that are overwritten
+meanwhile. A server accepts 8 scrubs, backups, finds and purges at once, and scans on 4 background threads.
+
+### Restore
+
+`fieldlock restore FILE` checks the whole file, refuses a cluster that holds anything but an empty root or has been
+mounted, and loads the tree. The cluster may have any number of servers.
+
+| Create the cluster with | Otherwise |
+|---|---|
+| `--shards` at least as large as the source's | An inode number contains its shard, so the restore is refused. `--renumber-inodes` moves the inodes of shard N to shard N modulo the shard count; a mount then no longer finds their contents |
+| The source's `--store`, if it has one | The restore is refused. With a store, so are fewer shards, and a cluster that has ever had a file or a backup |
+| `--name-hash-seed` of the source | In a directory with several fragments, most names are then on another shard than their inodes, so a lookup or an unlink needs a second shard |
+
+Restored inodes stay on their shards, so additional shards fill only with new directories and splits. The new cluster
+has its own certificates. Mount it after the restore. A backup of release 0.4.1 or earlier needs further steps.
+
+While it runs, calls wait or fail with `retry`, so no client sees a partial tree. After an interruption the cluster stays
+in that state, across restarts too, until the same command is repeated; that loads all rows again. To give up, delete
+the cluster. The command keeps 24 blocks in memory, one more for each source shard, and about 30 bytes for each fragment of
+a directory that has several.
+
+### Time and space
+
+Time is linear in the file count. With release 0.1.0, on three servers that shared one loaded 32-core machine, 100 million synthetic
+files took 22 to 27 s to scrub, 12 s and 3.1 GB to back up, and about 2 minutes to restore. The command needed 78 MiB. These commands
+measure that, and the pause of writes:
+
+```sh
+cmake --build build/release --target all maintenance_tree
+experiments/maintenance/measure build/release/bin /tmp/100m 100000000 7400 synthetic  # 32 GB of disk
+experiments/maintenance/measure-pause build/release/bin /tmp/pause 7400 workloads/rename-storm.toml
+```
+
+### How it works
+
+### The cut
+
+A **cut** is the state that a power loss of all servers at one instant would leave.
+
+1. Every server pins its store, and retains the log entries that follow.
+2. Every leader stops proposing and reports the end of its log. When all have answered, each resumes and reports again,
+   under its read lease. If no log has changed, all ended at those positions at one instant. Otherwise the command
+   starts again.
+3. Every replica waits until it has committed its position. Its store and its entries up to there are its **image**.
+4. A transaction that a shard has prepared is applied to the image if the cut holds its decision, or its staged row and the rows of all
+   its participants. Otherwise it is ignored.
+   Splits and merges are transactions too.
+
+Writes pause for one round trip between the command and the slowest server; most reads continue. A server
+resumes by itself after `--max-pause-ms` (default 100, at most 1,000), even if the command has died. The cut is correct
+with any limit, but a limit below the round trip makes it fail under load.
+
+### Checks
+
+Every redundancy is an equation between two sums, such as "the names of an inode" and "its link count". Each row adds
+hashed terms to 16,384 buckets, which the command adds over all shards, so the check needs one sequential scan and no
+lookup. Only if a bucket is not zero does a second scan list its keys. Replicas are compared by a digest of each
+262,144 rows.

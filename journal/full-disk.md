@@ -44,3 +44,14 @@ Three servers, each on a tmpfs, and 8 client processes that store random xattrs 
 | 2 GiB; a server with a store of 975 MiB and 784 MiB available catches up by 3 snapshots | `up` after 15 s; its store then shrank to 575 MiB, and a scrub found no problem |
 
 The time after the last unlink is within one checkpoint interval of 10 s, for which the tombstones wait.
+
+## Details of the behaviour
+
+A server is **low** on space when further growth would leave no room to compact, which is before its disk is half
+full. While each shard has F + 1 running servers that are not low, clients notice nothing. Otherwise `create`, `mkdir`, `symlink`, `link`,
+`set_xattr`, a rename to a longer name that replaces nothing, and a restore fail with `ENOSPC`; reads, deletes, other renames and other changes continue. If the disks become
+critical nevertheless, a rename must also replace a file or keep a part of its name, as from `NAME.tmp` to `NAME`. `status` and the metrics name the
+servers. Delete files or enlarge the disks. Deleted files free their space after the next checkpoint (10 s at most) and a compaction of the store.
+
+If another program uses up the disk's bytes or inodes, the server releases its reserve, so that deletes and a restart still succeed. If that program, or the blocks that ext4 keeps for root, absorb the released space, reserved files still hold about
+3,000 commits and one restart. After those, writes wait until there is space, and so do reads that need a new grant. A server that was outgrown by the others needs a larger disk, or, after deletes, a start with an empty `data/`.

@@ -34,3 +34,25 @@ A source whose inode numbers change between runs, as on some FUSE file systems, 
 ## Files of release 0.1.0
 
 That release imported sizes and no contents. Their rows equal those of a sparse file, so no fix can exist. The changelog has the step to import them anew, and `old_import_reads_zeros` shows the zeros.
+
+## Details of the command
+
+Each inode is created **pending**: with mode 600 or 700, and a record of the caller's uid and of its source. One mutation then gives it all its attributes and ends that state,
+so a late call of an interrupted import resets nothing. A directory is finished when it has all its names. After a timeout, or on full disks, its ancestors stay pending too.
+
+A resume finishes the pending inodes, and adds names only to pending directories. It reports and keeps these:
+
+- A pending inode of another uid, or one that has been written, given away or opened to others. Remove it, and resume again while its directory is pending.
+- A copy of another source. The record holds a hash of the source's inode number, and of a non-directory's size and mtime, so the source's file system must keep its inode numbers.
+- A finished file that has since been written or resized on either side, a name that a finished directory lacks, and an incomplete entry that the source no longer has.
+
+Other rules:
+
+- It reports each unreadable entry as a failure, continues, and exits with 1. So it does for an owner or an xattr that it cannot set, and a time outside the years 1678 to 2262.
+  Such a copy is finished without them, and without set-id bits if it keeps the caller as its owner. Every resume reports it again.
+- It also reports a POSIX ACL of over 64 entries, and keeps only the group and other bits that every user of that class had. Any other ACL that names
+  users or groups leaves access to the owner only. No default ACL of the destination applies.
+- Change times are those of the import.
+- It follows no symlink below `SOURCE_DIRECTORY`, and crosses mount points. It keeps each directory open while it copies it, and needs `/proc`.
+- It keeps up to 256 calls in flight, two for each inode, reads the tree on one thread and copies on 32.
+  Progress and `--json` are those of `rm`.

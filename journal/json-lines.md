@@ -25,3 +25,20 @@ the request's `cursor` on the last page and so hide the end of a listing; the re
 The writer appends to a string without a document. The parser is nlohmann-json. On a 206-byte `create` line, in three
 runs on a heavily loaded machine, writing took 344 to 376 ns and parsing 5.3 to 5.5 us; an earlier set of three under
 similar load took up to 1.2 us and 16 us. Parsing is off the measured path, so no faster parser was tried.
+
+## The lines of a history
+
+`fieldlock-bench --history FILE` writes one line per call: the keys of its request and its reply, `start_ns` and
+`end_ns`. Where both have a key, it holds the reply's value, and these keys keep the rest:
+
+| Key | Value |
+|---|---|
+| `caller_uid`, `caller_gid` | The credentials of a `stat` that returned `uid` and `gid` |
+| `request_cursor` | The cursor that a `list` sent |
+| `parent` | The directory of the inode's oldest link |
+| `GROUP_ctime_ns` | The change time of one group |
+| `resend_id` | If present, equal for a mutation and its resends in one session |
+
+`fieldlock check-history [--json] [--quiet-ms N] FILE` checks a history against the promises. The file must hold every
+mutation since the cluster was created, on one clock. The exit code is 0 for `passed`, 1 for `violated` and 3 for
+`undecided`.

@@ -31,3 +31,15 @@ and 2 or 3 recreated directories. A scrub of the restored cluster was clean, als
 
 One million files took 22 s on one thread and 296 MiB, in a build with `-O1` on a machine with a load of 56. That projects to 18 hours for 3 billion files. Shards could be
 scanned in parallel; that was not built.
+
+## The repairs and the resources
+
+| Repair | Meaning |
+|---|---|
+| `dropped_name` | The name's inode is absent, or its directory was also found under another name |
+| `changed_link_count` | The file has other names than it recorded. Both names of a partly lost rename remain, as hard links |
+| `orphan` | The inode had no name. It is in `/lost+found.ID`, which only root can open |
+| `recreated_directory` | Only its names remained. It belongs to root, with mode 0700 |
+
+A file whose removal was lost may have lost its bytes already; `scrub --objects` lists those. The command needs a copy of the root's shard, temporary space of about
+one copy of the tree beside its output, and memory for each directory, but not for each file.

@@ -65,3 +65,46 @@ The random simulation found two liveness bugs and no safety violation:
 With the vote rule removed, the simulation fails at seed 339, and without joint quorums at seed 49. Without the test
 for a settled group it passes 400 seeds, probably because the wait of one lease usually has the same effect. A unit
 test covers that rule.
+
+## The protocol and its details
+
+A command returns when its change is complete, or fails after an hour. Interrupting it does not stop the change; `cluster start` launches a new local server that it has not started.
+It outlasts outages: it waits 15 s for the first answer of any server, and 60 s for the change to commit.
+A removed server that runs from `DIR` is stopped; stop one on another host yourself. Its directory may then be
+deleted. Ids are never reused.
+
+No existing `server.toml` changes. An old `client.toml` works while one server that it lists is running, because
+clients learn the added addresses from any server. A server also sends them to its idle sessions, and the sessions of a process share them.
+A process with no open connection learns nothing, so it needs one of the servers that it knows.
+
+A change needs a quorum of each shard's current voters and of its future ones, and every server that gains a copy. A command refuses a change
+whose future quorums need a server that does not answer. While a change waits for a server, the old voters keep serving, and another command can
+amend it: `remove-server` on the absent server lets it continue.
+
+Writes slow down for a server that gains a copy and falls behind the log, until it is confirmed, and also afterwards if a future quorum needs it. A shard then commits half as many bytes as
+that server acknowledges, but at least one entry every 0.5 s. That ends after 20 s without progress.
+
+The membership is a sequence of versions. An extra Raft group commits them, and its leader advances the phases.
+Servers learn a version from their neighbors, and write it to the file `membership` before they act on it.
+
+| Phase | Quorum | The next phase begins when each group is settled, and |
+|---|---|---|
+| learning | old voters | every learner is confirmed and responds, and a majority of the new voters keeps up |
+| joint | a majority of the old voters and of the new | no leader is leaving, and one lease has passed |
+| retiring | new voters | one lease has passed, so that the departing servers hold no grant |
+| stable | new voters | an operator requests a change |
+
+A revocation takes one more version in the current phase, whichever that is. It does not restart the wait of one lease.
+
+A group is **settled** when a confirmed quorum has the version and the leader's log as of that version, and keeps up. A server
+**keeps up** if it was caught up within the last 2 s, or lacks at most 2 MiB. These
+rules keep the guarantees of replication and of leases:
+
+1. A server refuses its vote to a candidate with an older version. This includes a removed server, whose
+   `membership` file is its tombstone.
+2. A leader that learns a version discards the acknowledgements that it had, because a later leader may have
+   overwritten what a learner acknowledged.
+3. A server is confirmed only when it has its leader's version. One that belongs to no group is `up` only after a leader
+   has verified its version, because its disk may predate its own addition.
+4. A server gets server leases from the joint phase in which it joins until the retiring phase in which it
+   leaves.

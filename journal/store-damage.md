@@ -106,3 +106,16 @@ Read in the headers of 7.8.3:
 | `paranoid_file_checks` | Off, and stays off: it would read each new table back from the page cache |
 | `fail_if_options_file_error` | Off. Harmless, since we never read that file |
 | `format_version` of tables | Follows the library. Now fixed at 5, because tables travel between servers |
+
+## Details of the behaviour
+
+A server that finds damage, at its start or later, never answers from it. It restarts itself with the same pid, and repairs its store, serving nothing meanwhile.
+A flipped bit in a table, or a corrupt manifest, costs nothing. A bad sector of rows costs the shards that have rows in it. Damage to the last seconds of the journal costs all shards, and so can a bad sector of a table's metadata.
+The server keeps what it drops in `data/damaged-*`. It copies the lost shards from the others. `status` lists it as rebuilding until then. Those files stay until you delete
+them, or until the server is low on disk space. During the rebuild, it deletes them only while each of its shards has a leader. Only `fieldlock scrub` reads every stored row, so run it
+regularly, such as monthly, to find damage before it accumulates. A server whose damage a scrub or a backup has found logs that, and keeps serving
+until the others can serve its shards. Several such servers thus restart one at a time.
+
+With `failure_tolerance` 0, a server whose repair finds no damage, as after a transient read error, copies its store and continues if every shard is readable.
+That needs free space of 9/8 of the store plus 32 MiB. The old store stays in `data/damaged-*` until you delete it.
+Such a server refuses to start if a table's file `N.checksums` is lost, because the table may then hold a misdirected write. Restore a backup, or accept that risk with `touch data/store/ACCEPT-TABLES`.

@@ -52,3 +52,20 @@ On the loaded machine, a purge of 10 million files took 355 s (28,000/s), with 9
 
 A step at the map read would be free, but a mount that has a file's pages sends none, and reads of cached pages do not reach the mount at all. So an open for reading counts as the read, and
 each client repeats the step every 6 hours for its open files. The step carries the ctime that the open saw: without it, a late step would undo `tar --atime-preserve`. It skips an inode with an explicit lock, which a write would break.
+
+## On a quiet machine
+
+These are release builds on 32 AMD EPYC cores, by `experiments/maintenance/measure-scans`.
+
+| 10 million files, 3 servers, one run | Wall | Servers' CPU | Command's CPU, memory |
+|---|---|---|---|
+| `find`, no match | 2.65 s | 20.7 s | 1.7 s, 235 MiB |
+| `find`, all match | 4.57 s | 27.7 s | 6.4 s, 278 MiB |
+| `purge` | 142.5 s | 423 s | 51.8 s, 331 MiB |
+| `restore --path` | 216.8 s | 458 s | 110 s, 233 MiB |
+
+The scans cost the servers more than on the loaded machine, and the command's memory shows that many names were left undecided. I did not find out why. With 8 servers and 1.5 million files, two purges removed 88,000 and 96,000 files/s.
+
+Beside the main job at 50,000 jobs/s on those 8 servers, a job's p99 was 11.9 ms alone; 256 ms in a second run, whose host took CPU time away. It was 14.0 and 15.8 ms beside `find --max-rate 1000000`, and 24.9 and 22.8 ms beside a purge
+with `--max-rate 50000`, which reached 47,000 and 43,000 files/s. That purge broke the limit of 10 ms for a create, with 11.8 and 10.8 ms. A purge's unlinks have the priority of any other call, and come in batches of one shard.
+A lower priority, and spreading each moment's unlinks over all shards, are the next things to try.

@@ -55,3 +55,18 @@ partition of a minute its retransmission timer has backed off to tens of seconds
 Measured with three servers in two network namespaces, dropping all packets between the namespaces for 1.2, 3, 5.5
 and 12 s: the link worked again 0.30, 0.56, 0.36 and 1.02 s after the network did. The bound is the 1 s connect
 timeout plus the 200 ms backoff.
+
+## Limits of a connection
+
+| Limit | Value | When exceeded |
+|---|---|---|
+| Frame from a client; from a server | 8 MiB; 64 MiB | The connection closes |
+| Output that a client has not read | 64 MiB | The connection closes |
+| Output that a peer has not read | 32 MiB | Frames are dropped, and the protocol resends |
+| TLS handshake of a client; of a peer | 30 s; 3 s | The connection closes |
+| From the handshake to the end of a client's first frame | 30 s | The connection closes |
+| Incomplete frames of the clients of one session loop | 256 MiB | The newest connection of the certificate with the most bytes closes, and its client resends |
+| Clients of one server | The hard descriptor limit, less 16,384 or half, whichever is smaller | New sessions are refused and go to other servers. Administrative commands still connect, and `cluster status` names the server. Raise `ulimit -Hn`, or use `prlimit` on the running server |
+
+A server gives client handshakes as much of each event loop iteration as its other work, from 1 to 10 ms, so a connect storm delays new
+clients and not heartbeats.
