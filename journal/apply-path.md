@@ -120,7 +120,7 @@ rate of the row cache is worth more than any setting here. No profile with a sma
 
 Commit `23b9ec5`, reverted by `bdaa315`, writes entries to the memtable as they commit: without a WAL, off the event loop, and
 in one batch for all that committed meanwhile. A checkpoint only flushes the memtable, and a new leader has almost nothing to
-replay. The build is that of `lock-granularity.md`, before the second pass above. The commands are in `docs/design/trade-offs.md`.
+replay. The build is that of `lock-granularity.md`, before the second pass above. The commands are in `trade-offs.md`.
 Five servers, three runs in ascending order.
 
 | Figure | Deferred | Eager |

@@ -15,7 +15,7 @@ could send it to the shard's leader instead.
 
 ## Runs
 
-The commands are in `docs/design/trade-offs.md`, and `lock-granularity.md` describes the build. Three runs, in ascending order.
+The commands are in `trade-offs.md`, and `lock-granularity.md` describes the build. Three runs, in ascending order.
 
 | Load | Figure | Forwarded | Direct |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The default lease and the default number of copies
 
-Both are options of `fieldlock cluster start`, so no code was written. The commands are in `docs/design/trade-offs.md`, and
+Both are options of `fieldlock cluster start`, so no code was written. The commands are in `trade-offs.md`, and
 `lock-granularity.md` describes the build. Cells have three runs in ascending order.
 
 ## Lease length

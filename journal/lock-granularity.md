@@ -21,7 +21,7 @@ made the alternative look worse than it is.
 
 ## Runs
 
-The commands are in `docs/design/trade-offs.md`. All prototypes were measured in one build on top of `fdcec9a`. Each cell has three
+The commands are in `trade-offs.md`. All prototypes were measured in one build on top of `fdcec9a`. Each cell has three
 runs in ascending order. The first saturated or peak run of each comparison lasted 6 s and the others 3 s. Other work
 took 17 to 20 cores during the mixed runs per group and 7 to 12 during those per inode, which favours the latter.
 

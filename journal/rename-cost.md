@@ -4,7 +4,7 @@
 
 The profile put the transaction code at about 10% of a hot event loop, which suggested that neither wound-wait nor a
 single-round commit could matter. To check that, `hot-directory` ran without its job that renames. The commands are in
-`docs/design/trade-offs.md`, and `lock-granularity.md` describes the build. Cells have three runs in ascending order.
+`trade-offs.md`, and `lock-granularity.md` describes the build. Cells have three runs in ascending order.
 
 | Load | Figure | With renames | Without |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Trade-offs
 
 The evidence for the main design choices and defaults. **These are comparisons of prototypes of release 0.1.0**, so compare within a table, and
-take absolute figures from [performance.md](../performance.md).
+take absolute figures from [performance.md](../docs/performance.md).
 
 Both sides alternated on one virtual machine with 32 AMD EPYC cores and one disk, with 16 servers unless stated. Other work used 2 to 20
 cores. Each figure is the median of three runs, with the worst in parentheses. Latencies are in
@@ -126,8 +126,8 @@ Half of the hot load's jobs end with a rename. The second column replaces them w
 | Hot, saturated | Files/s | 54,400 (50,600) | 95,300 (87,700) |
 
 These figures are for renames that wait for two commits, with a p50 of 9.8 (10.6) ms. That is why a rename between shards
-[commits in one round](transactions.md#commit). Only 0.4% of them meet a conflict.
+[commits in one round](../docs/design/transactions.md). Only 0.4% of them meet a conflict.
 
-The journal has all runs: [locks](../../journal/lock-granularity.md), [routing](../../journal/direct-routing.md),
-[apply](../../journal/apply-path.md), [leases and copies](../../journal/lease-and-copies.md) and
-[renames](../../journal/rename-cost.md).
+The journal has all runs: [locks](lock-granularity.md), [routing](direct-routing.md),
+[apply](apply-path.md), [leases and copies](lease-and-copies.md) and
+[renames](rename-cost.md).
