@@ -53,3 +53,17 @@ The loops' profile is flat. In a build with `-O1` beside other load, the kernel 
 not raise this rate, and were not built. On separate machines their thread was 59% busy at 213,000 files/s, and a backlog starts up to three more.
 
 An idle serial create takes 1.04 to 1.20 ms, against a target of 0.9. The disk's share is about 0.44 ms, and no variant changed the rest.
+
+## Against 0.4.1
+
+Alternating runs of 012c45f1 and 03125e6f, by the same method. The latter has the committed profile, which was recorded on a heavily loaded machine.
+
+| | 0.4.1 | 03125e6f |
+|---|---|---|
+| create p50 / p99 at 100,000 files/s, ms | 6.6 / 11.7; 7.4 / 12.5; 7.2 / 19.4 | 4.7 / 7.5; 5.2 / 9.2; **5.4 / 15.9** |
+| Runs within all limits | 0 of 3 | 2 of 3 |
+| Directory stat p99 then, ms | 25; 29; 27 | 5; 7; 8 |
+| Saturated, thousands of files/s | 125; 117; 107 | 124; 129; 124 |
+| Idle serial create, ms | 1.13; 1.26; 1.26 | 1.00; 1.14; 1.29 |
+
+The host took 0.2 cores in the run that missed, and in one that held. Saturation is below that of the profile from an idle machine, so the profile may be worth recording again.

@@ -42,3 +42,19 @@ Real servers ran once, in a development build, on a machine with a load average 
 | `slow_link` | 94% of the rate, 1.9 times the p99 |
 | `hung_reads` | All 64 directories were listed after 4 s |
 | `planned_restart_is_a_failover` | Failed: the longest calls took 433 to 1,150 ms, against 431 ms without a restart. The target of 150 ms is met only in the simulator |
+
+### On an idle machine
+
+Release build of 03125e6f on 32 cores. The first three rows are `PRELOAD=500000 scripts/measure-faults`: the main job at 50,000 files/s on 16 servers. `;` separates runs. No run had a violation.
+
+| Fault | Result | Target |
+|---|---|---|
+| None | Bystanders' p99 8.1 ms, longest call 30 ms | |
+| A hot leader runs a tenth of the time | 49,980; 50,037 files/s, with a bystanders' p99 of 4.8; 5.1 ms | Met. But see [slow networks](bug-slow-server-on-slow-network.md) |
+| Two planned restarts of a hot leader | The rate holds, but the longest call takes **1,545; 1,529 ms** | 150 ms: missed |
+| `planned_restart_is_a_failover`: 5 servers, 1,000 files/s | Passed. The last two restarts had longest calls of 19 and 25 ms | Met |
+| `scripts/measure-overload revokes` | Bystanders' p99 6.1 ms, against 5.5 without the storm | Met |
+| `cold_scan_starves_other_reads`: 0.2 ms a read, 3 servers with one shard loop each | 45,858 stats/s in all. The script failed: other stats had a p99 of 82 ms, against 21 with a warm cache | 30,000 for each server, and 3 times: missed |
+
+In the first run with restarts, creates and stats took up to 0.4 s, and changes of existing files one lease. So some grant was not released, perhaps one of a reader that had not moved within the 1 s of the redirects.
+The 0.4 s may be the successor's replay of its log. Neither was traced.

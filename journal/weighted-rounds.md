@@ -16,6 +16,15 @@ A study by a model delayed all frames to a round trip of 2.3 ms. A serial create
 The first option failed `DeepTrees.SearchesDoNotMultiplyWhileTheCacheKeepsBeingEvicted`, with 21,285 messages against a bound of 20,480. That test counts all messages of a server with four peers, whose rounds had become almost four times as frequent. Proposals wait for rounds, so the likely cause is more log entries, each with its own
 appends, and not more searches. A full round now has as many messages as the server has peers, up to 15. The count was 20,443 by frames, and is 18,537 to 19,150 by messages. The test is unchanged.
 
+## Result
+
+16 local servers with every frame delayed by 1 ms, in three alternating runs. The figures are the p50 / p99 of a serial create, in ms.
+
+| | Idle | Beside 3,000 creates/s |
+|---|---|---|
+| Whole rounds | 7.7 / 8.3; 7.5 / 8.1; 7.6 / 8.3 | 10.9 / 13.3; 10.9 / 13.9; 10.8 / 13.4 |
+| Charged by messages | 7.7 / 8.2; 7.8 / 8.5; 7.7 / 8.3 | 8.0 / 10.0; 8.0 / 9.5; 8.0 / 9.3 |
+
 ## Not built
 
 | Idea | Projected gain | Why not |
