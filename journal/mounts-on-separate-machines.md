@@ -38,7 +38,7 @@ Release build of eb2d30f2, still with the profile of 0.4.1: 16 servers, 100 mach
 | Run | Result |
 |---|---|
 | `--aliases --rate 100000 --duration 12`, 2 million preloaded files | **43,000 files/s** (39,400 to 47,700 in each second), without a failed call or a violation in the window. **The read-back never ended**, and was stopped after 3 minutes, so neither contents nor totals were verified |
-| `--rate 35000 --duration 22`; at second 4 a server is killed for 5 s, another runs a tenth of the time, and 20 mounts are paused | 35,500 files/s before the faults. No failed call or violation in the window, but **the rate fell to between 200 and 8,000 files/s from second 13, and did not recover.** No read-back was attempted |
+| `--rate 35000 --duration 22`; at second 4 a server is killed and stays down, another runs a tenth of the time, and 20 mounts are paused for 5 s | 35,500 files/s before the faults. No failed call or violation in the window, but **the rate fell to between 200 and 8,000 files/s from second 13, and did not recover.** No read-back was attempted |
 
 1. **No thread was saturated.** The servers were about half idle, and a mount's machine 59%. The 40,000 processes each waited about 0.9 s for a job. In the servers a commit took 30 ms, a stat 40, a create 95, a rename 120 and a write 190,
    while a sync took 1 to 6. So on such hosts the count of sequential hops sets the rate, and this run cannot say what the servers carry on quiet ones.
